@@ -82,6 +82,26 @@ The crowds keep each node's shape, with four workers and 108 actors, and have fe
 
 A short `workspace` and a short `storm` have no p99. Three hundred tools take about ten minutes, and 300 bystanders in a minute need 13 workers.
 
+On four cores of a shared machine, `idle --short` took 156 s, `forks --short` 219, and `workspace --short` 204 with 30 wakes, which we then cut to 20.
+On 32 quiet cores `thrash --short` took 239 s, of which about 45 were the wait for its queue to empty. So it misses the aim of three minutes until 90% is served without a queue.
+
+## Idle sandboxes, and forks
+
+These are single runs on those four cores, and only show that the benchmarks see what we had seen by hand.
+
+| what | result |
+|---|---|
+| each of 200 sandboxes that poll | 0.014 of a core, 5.9 turns a second, 4.3 saves a minute, 25 MiB. The cores were full, so they polled late |
+| each of 6 that poll, just after their start | 0.027 of a core, and 9.8 turns a second |
+| each of 3 idle agents, 15 s after a turn | 0.019 of a core, 0.2 turns a second, 142 MiB |
+| an idle fork, 3 s after its command; 15 s after it, in two runs | 232 MiB; 407 and 459 |
+
+pi has hardly any timers while it waits for a prompt, so it is an easy idle agent. One that draws a terminal takes 7 turns a second, and the sandboxes that poll stand for it.
+
+We first gave all forks their edit at once. Of 40, 34 got no answer within a minute, so their isolation went unchecked. They now get it a few at a time.
+
+**A weakness that stays:** the cluster's CPU time is summed from `/proc`, which is no snapshot. In one burst of forks it fell between two readings, probably because a large sandbox was being reaped. The report then shows none.
+
 ## The first version
 
 d3ad3e5 has no `--deny-egress`, so the benchmark gives that flag only to a program whose help lists it. With that, `full` and `storm` ran against it, and every answer was right.

@@ -35,7 +35,7 @@ func benchWorkspaceCommand() *cobra.Command {
 	f.Lookup("prefetch").DefValue = "0"
 	f.IntVar(&w.Actors, "actors", 0, "the size of the crowd, in place of --per-worker")
 	f.StringVar(&w.Keep, "keep", "", "keep the crowd, and describe it in this `file`; if the file exists, use the crowd that it describes")
-	shortForm(cmd, "--kinds=typescript", "--tiers=store", "--wakes=30", "--workers=1", "--per-worker=8", "--duration=40s")
+	shortForm(cmd, "--kinds=typescript", "--tiers=store", "--wakes=20", "--workers=1", "--per-worker=8", "--duration=40s")
 	return cmd
 }
 

@@ -9,12 +9,13 @@ full) "$run" "$thrice" ;;
 scatter) "$run" "$thrice --scatter" ;;
 node) "$run" "$thrice --node" ;;
 crowds)
-	# Two lanes fit the round into the hour. Each has cores of its own, and they share the disk.
-	second=$(mktemp)
-	taskset -c 16-31 "$run" 'thrash --short' 'workspace --tiers store --wakes 34' >"$second" &
+	# Three lanes fit the round into the hour. Each has cores of its own, two for each worker, and they share the disk.
+	lanes=$(mktemp -d)
+	taskset -c 16-23 "$run" 'thrash --short' >"$lanes/thrash" &
+	taskset -c 24-31 "$run" 'workspace --tiers store --wakes 34' >"$lanes/workspace" &
 	taskset -c 0-15 "$run" 'packed --short' 'packed --short --varied' 'storm --short'
 	wait
-	cat "$second"
-	rm "$second"
+	cat "$lanes"/*
+	rm -r "$lanes"
 	;;
 esac

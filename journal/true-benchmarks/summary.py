@@ -35,13 +35,13 @@ for phase in report["phases"]:
     if phase["name"] != "first wake":
         parts += [f"{row['name'][:7]} {describe(row)}" for row in rows if 10 <= row["requests"] < 0.9 * whole["requests"]]
         if worker := phase.get("worker_ms"):
-            parts.append(f"good {phase['goodput_per_s']:.1f}/{phase['floor_goodput_per_s']:.1f}")
+            parts.append(f"good {phase['goodput_per_s']:.1f}/{phase.get('floor_goodput_per_s', 0):.1f}")
             parts.append("w " + ",".join(ms(value) for value in worker.values()))
         if pause := phase.get("pause_ms"):
             parts.append(f"pause {ms(pause['p50'])}")
         cost, machine = phase["per_request"], phase["machine"]
-        parts.append(f"cpu {ms(cost['cpu_ms'])} MiB {cost['fetched_bytes'] / 2**20:.0f},{cost['stored_bytes'] / 2**20:.1f}")
-        parts.append(f"cores {phase['processors']:.1f} steal {100 * machine['steal_share']:.1f} sync {ms(machine['slowest_sync_ms'])}")
+        parts.append(f"cpu {ms(cost.get('cpu_ms', 0))} MiB {cost['fetched_bytes'] / 2**20:.0f},{cost['stored_bytes'] / 2**20:.1f}")
+        parts.append(f"cores {phase.get('processors', 0):.1f} steal {100 * machine['steal_share']:.1f} sync {ms(machine['slowest_sync_ms'])}")
     print(*parts, sep="; ")
 for row in report.get("pooled", []):
     print(f"{row['name']}: {describe(row)}")

@@ -79,11 +79,12 @@ func (w Forks) run(ctx context.Context, r *run) (err error) {
 		return err
 	}
 	r.report.Actors = w.Count
-	// Each edit's answer must list the source's notes and that fork's own, and so none of another's.
-	for _, tool := range []string{workspace.Echo, workspace.Edit} {
-		if err := r.burst(ctx, forks, tool); err != nil {
-			return err
-		}
+	if err := r.useEach(ctx, "echo, all at once", forks, workspace.Echo, len(forks)); err != nil {
+		return err
+	}
+	// Each edit's answer must list the source's notes and that fork's own, and so none of another's. All at once, most would get no answer.
+	if err := r.useEach(ctx, "edit, a few at a time", forks, workspace.Edit, r.parallelism()); err != nil {
+		return err
 	}
 	for _, tool := range []string{workspace.Git, workspace.Edit} {
 		if sample := r.useTool(ctx, source, tool, time.Now()); sample.Error != "" {
@@ -115,16 +116,10 @@ func (r *run) fork(ctx context.Context, source *benchActor, count int) (forks []
 
 // weigh runs a command in one fork after another, and returns the RAM that each holds after a rest. Then it puts them to sleep.
 func (w Forks) weigh(ctx context.Context, r *run, forks []*benchActor) (bytes int64, err error) {
-	r.progress.begin("weighing forks", len(forks))
-	before := r.usage(ctx)
 	held := r.heldMemory(ctx) + r.sharedMemory(ctx)
-	var samples []Sample
-	for _, s := range forks {
-		sample := r.useTool(ctx, s, workspace.Echo, time.Now())
-		r.progress.addSample(sample)
-		samples = append(samples, sample)
+	if err := r.useEach(ctx, "echo, one at a time", forks, workspace.Echo, 1); err != nil {
+		return 0, err
 	}
-	r.addToolPhase(ctx, "echo, one at a time", samples, before)
 	if err := sleepUntil(ctx, time.Now().Add(w.Rest)); err != nil {
 		return 0, err
 	}
@@ -132,15 +127,13 @@ func (w Forks) weigh(ctx context.Context, r *run, forks []*benchActor) (bytes in
 	return bytes, each(ctx, forks, r.parallelism(), func(ctx context.Context, s *benchActor) error { return r.pause(ctx, s, client.DropAll) })
 }
 
-// burst adds a phase in which all the forks get a tool at the same moment.
-func (r *run) burst(ctx context.Context, forks []*benchActor, tool string) error {
-	name := tool + ", all at once"
+// useEach adds a phase in which each fork gets a tool, so many at a time.
+func (r *run) useEach(ctx context.Context, name string, forks []*benchActor, tool string, atOnce int) error {
 	r.progress.begin(name, len(forks))
 	before := r.usage(ctx)
-	due := time.Now()
 	samples := make([]Sample, len(forks))
-	err := each(ctx, forks, len(forks), func(ctx context.Context, s *benchActor) error {
-		sample := r.useTool(ctx, s, tool, due)
+	err := each(ctx, forks, atOnce, func(ctx context.Context, s *benchActor) error {
+		sample := r.useTool(ctx, s, tool, time.Now())
 		r.progress.addSample(sample)
 		samples[slices.Index(forks, s)] = sample
 		return nil
