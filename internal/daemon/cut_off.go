@@ -104,9 +104,13 @@ func (d *daemon) startReachWatch(context.Context) error {
 		func() int64 { return boolToInt(d.node.CutOff().Declines()) })
 	d.background(func(ctx context.Context) {
 		for pause := reachEvery; wait.Sleep(ctx, pause) == nil; {
-			cut := w.look(ctx)
+			var cut node.CutOff
+			prompt := runsPromptly(w.witnessWait/8, func() { cut = w.look(ctx) })
 			if ctx.Err() != nil || d.stopping.Load() { // When the whole cluster stops, the other nodes fall silent.
 				return
+			}
+			if !prompt && cut != (node.CutOff{}) { // This process may have been too late to hear the answers.
+				continue
 			}
 			if cut != d.node.CutOff() {
 				d.Log.Warn("what this node is cut off from has changed", "registry", cut.Registry, "store", cut.Store, "nodes", cut.Nodes)
@@ -119,6 +123,22 @@ func (d *daemon) startReachWatch(context.Context) error {
 		}
 	})
 	return nil
+}
+
+// runsPromptly calls fn, and reports whether this process was never more than slack late for a timer meanwhile.
+func runsPromptly(slack time.Duration, fn func()) bool {
+	ctx, done := context.WithCancel(context.Background())
+	go func() {
+		defer done()
+		fn()
+	}()
+	prompt := true
+	for ctx.Err() == nil {
+		began := time.Now()
+		_ = wait.Sleep(ctx, slack/2) // The loop's condition checks ctx.
+		prompt = prompt && time.Since(began) < slack/2+slack
+	}
+	return prompt
 }
 
 // witnesses returns the nodes that come after this one by name, at even steps, since neighbours may share a machine or a rack.

@@ -19,7 +19,7 @@ type otherNode struct {
 
 // Serve implements peer.Node.
 func (n otherNode) Serve(ctx context.Context, attempt *peer.Attempt, emit func(peer.Event) error) error {
-	if !attempt.Record.Held() || attempt.Remembered {
+	if !attempt.Record.Held() {
 		return n.Node.Serve(ctx, attempt, emit)
 	}
 	unheard, heard := context.WithCancel(ctx)
