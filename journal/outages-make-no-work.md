@@ -48,3 +48,31 @@ We had guessed that the writer's catching up on 1,000 nodes' heartbeats was the 
 - **Its shared processes starved.** The members, the store servers and the node that is the writer now have a niceness of -10, since they would have machines of their own. That favours the fleet's figures, so older ones cannot be compared with them.
 - **Its `zone` struck only store servers.** `dark` freezes a third of the nodes and of the servers, and the registry's leader.
   A load also reports the requests whose router, last node and new node were all up. The fleet's client never leaves a frozen router, so the others can take the whole freeze.
+
+## Figures
+
+These are all the runs, on a machine of 32 cores that did nothing else, with nine store servers and seed 1. Each fault lasts 20 s. No answer was wrong, and every request was served.
+A load *gives way* when its backlog grows too long, and then offers no more. The first four rows of 1,000 nodes are of one fleet, and the last four of another.
+
+| nodes; actors | wakes a second | fault | p99, s | slowest, s | takeovers | cores idle | |
+|---|---|---|---|---|---|---|---|
+| 150; 100,000 | 40 | store | 21.0 | **22.7** | 0 | 23 | It was 35 and 70 before, on a shared machine. |
+| 1,000; 2,000,000 | 0 | none | | | 0 | 16 | The nodes take 7.8 cores, the registry 5.8 and the store 1.6. |
+| 1,000; 2,000,000 | 600 | none | 9.3 | 13.8 | 1 | 3.3 | It gave way at 11 s, as [it did before](fleet-collapse.md). |
+| 1,000; 2,000,000 | 600 | store | 10.7 | 38.4 | 1 | 2.5 | It gave way before the fault began. |
+| 1,000; 2,000,000 | 600 | dark | 9.8 | 21.7 | 3 | 6.2 | It gave way before the fault began. |
+| 1,000; 2,000,000 | 150 | none | 0.07 | 0.16 | 0 | 11.7 | |
+| 1,000; 2,000,000 | 150 | dark | **31.2** | 66.3 | 5 | 2.8 | The untouched requests had the same p99. 484 leases ran out, and 333 nodes were frozen. |
+| 1,000; 2,000,000 | 150 | store | 51.2 | **85.0** | 0 | 1.1 | The catalog was at most 21.6 s behind. It gave way at 33 s. |
+| 1,000; 2,000,000 | 600 | none | 8.2 | 12.7 | 0 | 0.9 | It gave way at 11 s. |
+
+**Both targets are missed at 1,000 nodes.** They were 23 s for the slowest request after a freeze of the store, and a p99 of 2 s for other actors with a zone dark.
+The catalog is no longer the cause: it was back within 2 s of the thaw. But the machine was full, and the nodes, at a niceness of 19, got what was left.
+We did not profile those runs, and did not run the old code beside them. So we cannot say how much is the search of the waiting requests, and how much the greater priority of the shared processes, or each node's [watch on its reach](partial-cuts.md).
+The freeze also came straight after `dark`, in the same fleet.
+
+## A question for more machines
+
+Does a cluster of 1,000 nodes meet both targets when it has processors to spare, or does the routers' search keep it behind on any machine?
+At rest it takes 16 cores, and 600 wakes a second take over 32. Our guess is that 96 cores would answer it: 72 for the nodes, and machines of their own for the members and the store.
+The fleet runs on one machine only, so it must first learn to span several. A profile of the nodes during the freeze, at 150 wakes a second, should come before that.

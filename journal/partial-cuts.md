@@ -42,7 +42,7 @@ Each row has the slowest answer of its three ways, which are out, in and both. E
 | node-2 | all store servers, and their keepers | 0.7 |
 | node-2 | the other machines' store servers | 0.2 |
 | node-2 | one store server | 0.2 |
-| node-2 | all members, and their anchors | 1.6 |
+| node-2 | all members, and their anchors | 2.1 |
 | node-2 | one member | 0.3 |
 | node-2 | all other nodes | 1.2 |
 | node-2 | all other nodes and all store servers | 1.9 |
@@ -58,6 +58,8 @@ The 4.3 s are the router's wait for its dead connection, since the actor was rel
 ## Wrong guesses
 
 - **That a node without the registry should go on waking its resting actors,** since those need only its log. In `node-members/in` one took a durable request a second before the lease ended. The client got `interrupted`, where another node would have served it. It now wakes none.
+- That a witness is proof enough against a swamped machine. In a fleet of 1,000 nodes that had run out of processors, verdicts changed 116 times with no fault. A node now gives no verdict from a look during which its own timers were late.
+  They then changed 16 times under the same load, in one run, so it is rarer and not gone.
 - That silent witnesses mean a cut between nodes. When the store has just frozen they are silent too, because they wait for it. They now get a second question that needs nothing.
 
 ## What is left

@@ -24,7 +24,10 @@ By the code, each frozen server gets hundreds of connections a second, from ping
 
 ## Fix
 
-Every internal port now closes such a connection before its handshake. Nothing has been done about the changes of writer, or about the loss of a zone.
+Every internal port now closes such a connection before its handshake. A server that hangs gets only pings, and a living writer stays: see [an outage must not make work](../outages-make-no-work.md).
+
+With the test's 150 nodes, on a quiet machine, the slowest request then took 22.7 s, with no takeover. **With 1,000 nodes it took 85 s, and a dark zone gave other actors a p99 of 31 s.**
+That machine had run out of processors. The bug stays open until a larger one has shown whose fault that is.
 
 ## Test
 

@@ -16,6 +16,8 @@ None was built. If the node that committed has died, the store and the registry 
 If that node lives, it could say that its store lacks the pack too. But to go on would then confirm a save that is known to be lost, and let the collector delete the checkpoint before it, since the mark is one number for all actors.
 So a fix must also undo that commit, and tell those who wait for it. The stop loses nothing that was confirmed, and `torpor registry rebuild --force` ends it.
 
+[The mends for outages](../outages-make-no-work.md) do not reach it, since this store answers. It needs that undoing of a commit.
+
 ## Test
 
     go test ./internal/daemon/catalog -run TestAPackThatVanishesBeforeItsSegment

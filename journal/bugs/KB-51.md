@@ -14,6 +14,8 @@ In the first run, the other nodes lacked workers or RAM, as in [KB-27](KB-27.md)
 
 DR-12 is fixed. We then killed one of three idle nodes, and froze a keeper and an anchor. Its actor answered after 1.4 s, in one run.
 
+[The mends for outages](../outages-make-no-work.md) do not reach it. It needs a scheduler that bounds the wait for RAM, and then a run with four parts at once.
+
 ## Test
 
     sudo HEAVY_KNOWN_BUGS=1 KNOWN_BUGS=fail go test ./test/promises -run TestACrowdedClusterServesALostMachinesActorsInTime

@@ -15,6 +15,8 @@ In the first run the median was 1.8 s with no freeze, so those actors were proba
 
 DR-2 is fixed. We then froze the leader of three nodes three times, with one held actor and no other load. Over 100 requests were answered within 0.6 s of each freeze, and the slowest took 50 ms.
 
+[The mends for outages](../outages-make-no-work.md) do not reach it. It needs a run with four parts at once that records what each slow request waited for.
+
 ## Test
 
     sudo HEAVY_KNOWN_BUGS=1 KNOWN_BUGS=fail go test ./test/promises -run TestACrowdedClustersHeldActorsNeedNoLeader

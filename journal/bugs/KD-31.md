@@ -12,6 +12,8 @@ A put is confirmed by three of the five. So the three that failed may have the o
 
 None is possible with three copies: to go on without them would lose confirmed changes. More copies would make it rarer, and would change the stored format. That was not built.
 
+[The mends for outages](../outages-make-no-work.md) make the wait cheaper, and no shorter. To confine it would take several cells, each with a catalog of its own.
+
 ## Test
 
     HEAVY_KNOWN_BUGS=1 go test ./internal/daemon/catalog -run TestTheCatalogOutlivesThreeOfItsServersThatFailAtOnce -v

@@ -30,6 +30,9 @@ We then built DR-11, which gives the guests the servers' weight while the node w
 
 No weight can close the first test's case. The servers have the most that cgroup v2 allows, so beside N such neighbours the guests get at most one part in N+1.
 
+One more run of the starved `ladder`, on four cores of a busy machine, had nothing late. All threads on those cores waited 0.2 to 1 ms for each turn, as a mean. So that run shows no cause.
+A node's own work already has the greatest weight, and the hangs on record are those of guests. What is still to be measured is the servers' and the guests' waits apart, in a run that fails.
+
 ## Test
 
     KNOWN_BUGS=fail go test ./test -run TestAGuestAnswersBesideManyBusyClusters
