@@ -112,6 +112,9 @@ func (u *upload) renameOver(f *os.File, names []string, old fs.FileInfo) error {
 	if err != nil {
 		return err
 	}
+	if old == nil && u.throughE2B {
+		return u.createAsE2B(f, names[0])
+	}
 	from := f.Name()
 	if old != nil {
 		from += overwriteMark
@@ -123,6 +126,17 @@ func (u *upload) renameOver(f *os.File, names []string, old fs.FileInfo) error {
 		_ = os.Rename(from, f.Name()) // The caller removes it by that name.
 	}
 	return err
+}
+
+// createAsE2B gives a file a name that is new. A watch then reports a creation, a change of attributes and a write, as at E2B.
+func (u *upload) createAsE2B(f *os.File, name string) error {
+	if err := os.Rename(f.Name(), name); err != nil {
+		return err
+	}
+	// These two are only for their events, and the file may be gone again.
+	_ = f.Chown(-1, u.gid)
+	_ = unix.UtimesNanoAt(unix.AT_FDCWD, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {Nsec: unix.UTIME_NOW}}, unix.AT_SYMLINK_NOFOLLOW)
+	return nil
 }
 
 // overwriteMark is in the name that an upload has just before it replaces a file. A watch tells that from a creation by it.

@@ -110,3 +110,29 @@ func TestAWatchReportsAnUploadOverAFileAsAWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchReportsANewFileOfE2BsAsE2BDoes(t *testing.T) {
+	t.Parallel()
+	b := newBox(t)
+	for _, folder := range []string{"/home/user/w", "/dev/shm/w"} {
+		b.sh("mkdir " + folder)
+		watch, err := b.Watch(b.ctx, folder, false)
+		rig.Check(t, err)
+		defer watch.Close()
+		b.raw("POST", "/files?path="+folder+"/new", "text", "Content-Type", "application/octet-stream", protocol.HeaderSandbox, "box")
+		rig.Equal(t, "the file", b.sh("cd "+folder+" && stat -c '%U:%G %a %s' new && mkdir end"), "user:user 644 4")
+
+		var got []string
+		for name := ""; name != "end"; {
+			change, err := watch.Next()
+			rig.Check(t, err)
+			name = change.Name
+			if name == "new" {
+				got = append(got, change.Type)
+			}
+		}
+		if want := []string{protocol.Created, protocol.Chmodded, protocol.Written}; !slices.Equal(got, want) {
+			t.Errorf("in %s the watch reported %v, want %v", folder, got, want)
+		}
+	}
+}
