@@ -1,9 +1,11 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,4 +55,35 @@ func TestTheWallClockAloneEndsNoProcessOfASandbox(t *testing.T) {
 	want := got + 1
 	got = rollbacksAfter(http.StatusCreated, func(w *registry.Workspace) { w.SetTimeout(registry.Moment{Wall: past}, 0) })
 	rig.Equal(t, "the rollbacks once both clocks have passed its end", got, want)
+
+	// A retention deletes it, but only once the service clock agrees too.
+	pausedSince := func(from registry.Moment) {
+		w, _, err := reg.Workspaces().Get(t.Context(), core.ID(id))
+		rig.Check(t, err)
+		_, err = reg.Workspaces().Change(t.Context(), w, func(w *registry.Workspace) error {
+			w.Paused = true
+			w.Retention = time.Hour
+			w.RetainedFrom = from
+			return nil
+		})
+		rig.Check(t, err)
+	}
+	pausedSince(registry.Moment{Wall: past})
+	poll.Eventually(t, func() error {
+		_, rec, err := reg.Workspaces().Get(t.Context(), core.ID(id))
+		rig.Check(t, err)
+		timers, err := reg.Timers().List(t.Context(), rec)
+		rig.Check(t, err)
+		if !slices.ContainsFunc(timers, func(timer core.Timer) bool { return timer.Name == "retention" && timer.At.After(time.Now()) }) {
+			return fmt.Errorf("its retention has not been put off: %+v", timers)
+		}
+		return nil
+	})
+	pausedSince(registry.Moment{Wall: past, Service: -time.Hour})
+	poll.Eventually(t, func() error {
+		if status, _ := callE2B(t, r, http.MethodGet, "/sandboxes/"+id, ""); status != http.StatusNotFound {
+			return fmt.Errorf("after its retention, it gives %d", status)
+		}
+		return nil
+	})
 }

@@ -35,6 +35,14 @@ func TestARetentionCountsFromThePauseAndEndsWithIt(t *testing.T) {
 	equal(t, "the code for one that was left", actor.CodeOf(err), actor.NotFound)
 }
 
+// One router has taken the sandbox for paused, and restarted its retention. Another, whose clock is far behind, then finds it running.
+func TestAConnectAtASlowClockEndsARetention(t *testing.T) {
+	w := Workspace{AutoPause: true, Ends: noon, Retention: time.Hour, RetainedFrom: Moment{Wall: noon}}
+	w.ExtendTimeout(Moment{Wall: noon.Add(-3 * time.Hour)}, 2*time.Hour)
+	at, _ := w.Expires()
+	equal(t, "when it expires, by the service clock", at.Service, w.ServiceEnds+w.Retention)
+}
+
 func TestARetentionOutlivesARebuildUnlessAResumeMayBeLost(t *testing.T) {
 	w := Workspace{ID: "w", Paused: true, Retention: time.Hour, RetainedFrom: Moment{Wall: noon}}
 	for name, rules := range map[string]rebuildRules{"a rebuild": {}, "a restore": {backup: noon}, "a loss": {mayLackChanges: true}} {

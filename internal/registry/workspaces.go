@@ -150,9 +150,9 @@ func (w *Workspace) SetTimeout(now Moment, life time.Duration) {
 func (w *Workspace) ExtendTimeout(now Moment, life time.Duration) {
 	if ends := now.Wall.Add(life); ends.After(w.Ends) {
 		w.Ends = ends
-		w.RetainedFrom = Moment{}
 		w.Spared = false
 	}
+	w.RetainedFrom = Moment{} // A node with a faster clock may have taken it for paused.
 	w.ServiceEnds = max(w.ServiceEnds, now.Service+life)
 }
 

@@ -119,7 +119,6 @@ func TestAWorkspaceOutlivesARebuild(t *testing.T) {
 	r, ctx := start(t)
 	w := addWorkspace(ctx, r, Workspace{ID: "a-b-c", Started: noon, Ends: noon, Metadata: map[string]string{"user": "ann", "app": "shop"}})
 	found := first(rebuilt(ctx, t, r).Workspaces().List(ctx, WorkspaceQuery{Metadata: map[string]string{"user": "ann"}}, 10))
-	w.left = found[0].left
 	w.Connects = max(found[0].Connects, 1)
 	w.Clients, w.Skipped = []ClientRun{{}, {From: 1}}, []ClientGap{{Count: w.Connects}}
 	equal(t, "what is listed", found, []Workspace{w})
