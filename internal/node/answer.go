@@ -57,7 +57,8 @@ func takeTrailer(h http.Header) http.Header {
 			delete(h, kept)
 		}
 	}
-	return peer.ScrubTrailer(trailer)
+	asPreview := peer.Request{Preview: true} // The trailer was scrubbed for its own request before it was kept.
+	return asPreview.ScrubTrailer(trailer)
 }
 
 // encodeAnswer lays an answer out for the ledger:

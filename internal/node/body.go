@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
 const (
@@ -57,7 +56,7 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			x.awaitExit()
 			return
 		}
-		out.trailer = peer.ScrubTrailer(*resp.trailer)
+		out.trailer = x.ScrubTrailer(*resp.trailer)
 		if err := x.awaitSent(out.status); err != nil {
 			out.err = err
 			out.keep = false

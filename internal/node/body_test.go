@@ -26,7 +26,8 @@ func (noLedger) Keep(actor.Seq, []byte) {}
 func TestAnAnswerThatWaitsForACutIsNotTakenForAStream(t *testing.T) {
 	a := &localActor{node: new(Node)}
 	inc := &incarnation{node: a.node}
-	x := &exchange{queuedRequest: &queuedRequest{ctx: t.Context()}, local: a, inc: inc, instance: forgetful{}, working: true}
+	req := &queuedRequest{Attempt: new(peer.Attempt), ctx: t.Context()}
+	x := &exchange{queuedRequest: req, local: a, inc: inc, instance: forgetful{}, working: true}
 	x.began = time.Now().Add(-time.Hour)
 	x.lifetime, x.cancel = context.WithCancelCause(t.Context())
 	x.finished, x.sent = make(chan struct{}), make(chan struct{})

@@ -53,7 +53,7 @@ func (x *exchange) writeRequest(conn net.Conn) error {
 	if x.Trailer != nil { // Only a body in chunks can have one.
 		h.Del("Content-Length")
 		h.Set("Transfer-Encoding", "chunked")
-		peer.AnnounceTrailer(h, x.Trailer)
+		x.AnnounceTrailer(h, x.Trailer)
 	} else if len(x.Body) > 0 {
 		peer.SetNumber(h, "Content-Length", len(x.Body))
 	}

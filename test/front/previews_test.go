@@ -56,6 +56,32 @@ func TestNoVisitorOfAPreviewGetsAnothersAnswer(t *testing.T) {
 	}
 }
 
+// A proxy may pass its visitors on by headers, where the key is the request id.
+func TestByHeadersOnlyTheSameVisitorGetsAReplay(t *testing.T) {
+	t.Parallel()
+	r := pair(t)
+	box := r.sandbox(t, r.Info().Token)
+	for _, name := range []string{"Authorization", "X-Api-Key", "X-Access-Token"} {
+		outcome := func(credentials ...string) string {
+			header := append(credentials, "E2b-Sandbox-Id: "+box.ID, "E2b-Sandbox-Port: 8080", "Idempotency-Key: by-"+name)
+			resp, _ := r.visit(t, "localhost", nil, header...)
+			return fmt.Sprint(resp.Status, resp.Header["Torpor-Replayed"])
+		}
+		rig.Equal(t, "the first request", outcome(name+": ann"), "302 []")
+		rig.Equal(t, "another visitor's", outcome(name+": bob"), "422 []")
+		rig.Equal(t, "one with no credentials", outcome(), "422 []")
+		rig.Equal(t, "a repeat, with a token of Torpor's too", outcome(name+": ann", name+": "+box.Access), "302 [true]")
+	}
+}
+
+func TestAPreviewsNameMayBeInCapitals(t *testing.T) {
+	t.Parallel()
+	r := pair(t)
+	host := strings.ToUpper(previewOf(r.sandbox(t, r.Info().Token)))
+	_, seen := r.visit(t, host, nil)
+	wantLines(t, seen, "Host: "+host)
+}
+
 func TestAPreviewsHeadersAreItsOwnInBothDirections(t *testing.T) {
 	t.Parallel()
 	r := pair(t)
@@ -114,7 +140,8 @@ func TestAPreviewIsToldOfItsVisitorUnderItsMaskUntilItIsKilled(t *testing.T) {
 	for _, box := range []sandbox{box, forks[0].Sandbox} {
 		host := previewOf(box)
 		_, seen := r.visit(t, host, nil, "X-Forwarded-For: 192.0.2.1", "X_Forwarded_For: 192.0.2.1", "X-Forwarded-Host: 192.0.2.1",
-			"X-Forwarded-Proto: https", "Forwarded: for=192.0.2.1", "X-Real-Ip: 192.0.2.1")
+			"X-Forwarded-Proto: https", "Forwarded: for=192.0.2.1", "X-Real-Ip: 192.0.2.1",
+			"Connection: X-Forwarded-For, X-Forwarded-Host, X-Forwarded-Proto")
 		wantLines(t, seen, "Host: localhost:8080", "X-Forwarded-For: 127.0.0.1", "X-Forwarded-Proto: http", "X-Forwarded-Host: "+host)
 		if told := fmt.Sprint(seen); strings.Contains(told, "192.0.2.1") || strings.Contains(told, "https") {
 			t.Errorf("the guest saw what its visitor claimed: %v", seen)

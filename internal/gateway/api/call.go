@@ -164,14 +164,16 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 		req.CreatedUpTo = s.Revisions.CreatedUpTo(answer.seen)
 	}
 	req.BeforeWake = way.BeforeWake
+	req.Visitor = way.Visitor
 	req.MayBePassed = way.Entry != e2b.OtherAPI
 	req.Method = r.Method
 	req.Target = target
 	req.Header = r.Header.Clone()
 	req.Scrub(req.Header)
+	maps.Copy(req.Header, way.Added)
 	req.Header.Del("Expect")
 	req.Header.Set("Host", cmp.Or(r.Host, "localhost"))
-	req.Trailer = peer.ScrubTrailer(r.Trailer)
+	req.Trailer = req.ScrubTrailer(r.Trailer)
 	if r.ContentLength < 0 {
 		peer.SetNumber(req.Header, "Content-Length", len(req.Body))
 	}

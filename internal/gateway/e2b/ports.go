@@ -39,7 +39,7 @@ var hostPattern = regexp.MustCompile(`^([0-9]{1,5})-` + idPattern + `\.([0-9a-f]
 func addressOf(r *http.Request) (to address, ok bool) {
 	port := strconv.Itoa(protocol.Port)
 	if host := r.Host; len(host) > idLength && host[0] <= '9' {
-		if m := hostPattern.FindStringSubmatch(host); m != nil {
+		if m := hostPattern.FindStringSubmatch(strings.ToLower(host)); m != nil {
 			to = address{id: actor.ID(m[2]), own: true, secret: m[3], nextLabel: m[4]}
 			port = m[1]
 			ok = true
@@ -139,6 +139,7 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request, to address, ws 
 	way := Way{Entry: OwnHost, BeforeWake: s.wakeCheck(ws.ID, true)}
 	if !to.own {
 		way.Entry = SharedHost
+		way.Visitor = credentialsIn(r.Header)
 		r.Header.Del(headerID)
 		r.Header.Del(headerPort)
 		r.Header.Del("Cookie") // On the router's own host name, the cookies are not the guest's.
@@ -146,7 +147,7 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request, to address, ws 
 	way.Filter = s.FilterFor(asSent, to.id, way.Entry)
 	r.Header.Del(headerTraffic)
 	r.Header.Set(peer.HeaderPort, strconv.Itoa(to.port))
-	s.describeVisit(r, ws, to.port)
+	way.Added = s.describeVisit(r, ws, to.port)
 	target := r.RequestURI
 	if !strings.HasPrefix(target, "/") {
 		target = r.URL.RequestURI()
@@ -253,6 +254,10 @@ type Way struct {
 	Entry      Entry
 	Filter     Filter
 	BeforeWake func(context.Context) error
+	// Added has headers of Torpor's for the guest. They are apart from the request's, any of which its Connection header can remove.
+	Added http.Header
+	// Visitor is as in peer.Request.
+	Visitor string
 }
 
 // Filter takes out of the head of a guest's answer what could harm its caller.

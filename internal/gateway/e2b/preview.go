@@ -1,6 +1,8 @@
 package e2b
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -48,8 +50,23 @@ func (s *Server) takeTokens(h http.Header) (texts []string) {
 	return texts
 }
 
-// describeVisit tells the guest where a request came from, and under which name. It drops what the visitor claims about that.
-func (s *Server) describeVisit(r *http.Request, ws registry.Workspace, port int) {
+// credentialsIn returns a digest of the guest's own credentials in a request, or "" if it has none. It follows takeTokens.
+func credentialsIn(h http.Header) string {
+	text := ""
+	for _, name := range tokenHeaders {
+		for _, value := range h[name] {
+			text += name + ": " + value + "\n"
+		}
+	}
+	if text == "" {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
+}
+
+// describeVisit returns the headers that tell the guest where a request came from, and under which name.
+// It drops what the visitor claims about that.
+func (s *Server) describeVisit(r *http.Request, ws registry.Workspace, port int) http.Header {
 	from, scheme := s.visitorOf(r)
 	for name := range r.Header {
 		seenAs := peer.NameAsSeen(name)
@@ -57,12 +74,11 @@ func (s *Server) describeVisit(r *http.Request, ws registry.Workspace, port int)
 			delete(r.Header, name)
 		}
 	}
-	r.Header.Set(headerForwardedFor, from.String())
-	r.Header.Set(headerForwardedProto, scheme)
-	r.Header.Set(headerForwardedHost, r.Host)
+	visit := http.Header{headerForwardedFor: {from.String()}, headerForwardedProto: {scheme}, headerForwardedHost: {r.Host}}
 	if ws.HostMask != "" {
 		r.Host = strings.ReplaceAll(ws.HostMask, portInMask, strconv.Itoa(port))
 	}
+	return visit
 }
 
 // visitorOf returns the address and the scheme of a request's sender. Only a trusted proxy may speak for another.

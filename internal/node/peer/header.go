@@ -29,10 +29,7 @@ func hyphenForPunctuation(r rune) rune {
 
 // Scrub removes the headers that may not pass between a client and a guest:
 // those that belong to one connection, and those that are the runtime's to set.
-// A protocol upgrade is kept.
-func Scrub(h http.Header) { new(Request).Scrub(h) }
-
-// Scrub is the function Scrub for the head of this request, or of its answer. A preview keeps all that is not named for Torpor.
+// A protocol upgrade is kept. h is of this request, or of its answer. A preview keeps all that is not named for Torpor.
 func (r *Request) Scrub(h http.Header) {
 	var upgrade string
 	for _, line := range h["Connection"] {

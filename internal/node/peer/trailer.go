@@ -11,8 +11,8 @@ import (
 
 // ScrubTrailer returns the fields of a trailer that may pass between a client and a guest, or nil if there are none.
 // It leaves out what Scrub does, and the fields that mean something only before a body.
-func ScrubTrailer(trailer http.Header) http.Header {
-	passed := passingFields(trailer)
+func (r *Request) ScrubTrailer(trailer http.Header) http.Header {
+	passed := r.passingFields(trailer)
 	maps.DeleteFunc(passed, func(_ string, values []string) bool { return len(values) == 0 }) // These were only announced.
 	if len(passed) == 0 {
 		return nil
@@ -21,17 +21,17 @@ func ScrubTrailer(trailer http.Header) http.Header {
 }
 
 // AnnounceTrailer names in a header the fields that its trailer is to have, as far as they may pass.
-func AnnounceTrailer(h, trailer http.Header) {
-	if names := slices.Sorted(maps.Keys(passingFields(trailer))); len(names) > 0 {
+func (r *Request) AnnounceTrailer(h, trailer http.Header) {
+	if names := slices.Sorted(maps.Keys(r.passingFields(trailer))); len(names) > 0 {
 		h.Set("Trailer", strings.Join(names, ", "))
 	}
 }
 
-func passingFields(trailer http.Header) http.Header {
+func (r *Request) passingFields(trailer http.Header) http.Header {
 	passed := trailer.Clone()
 	maps.DeleteFunc(passed, func(name string, _ []string) bool {
 		return !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidTrailerHeader(name)
 	})
-	Scrub(passed)
+	r.Scrub(passed)
 	return passed
 }
