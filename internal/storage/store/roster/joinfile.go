@@ -99,6 +99,7 @@ func (f *JoinFile) add(line string) error {
 var hostName = regexp.MustCompile(`^(\w([\w-]{0,61}\w)?\.)*(\d+-*)*[A-Za-z_]([\w-]{0,61}\w)?\.?$`)
 
 // serverAddress returns HOST:PORT for a word that is HOST[:PORT].
+// It takes 0.0.0.0, which leads to this machine: `torpor cluster init` writes that for a server that has it as its --host.
 func serverAddress(word string) (string, error) {
 	host, port, err := net.SplitHostPort(word)
 	if err != nil {
@@ -113,7 +114,7 @@ func serverAddress(word string) (string, error) {
 		return "", errors.New("write its address as HOST[:PORT], with no scheme, path or mask")
 	case err != nil && (!hostName.MatchString(host) || len(host) > 254):
 		return "", errors.New("its host is neither a name nor an IP address")
-	case err == nil && (ip.Unmap().IsUnspecified() || ip.IsMulticast() || ip.Unmap() == netip.AddrFrom4([4]byte{255, 255, 255, 255})):
+	case err == nil && (ip.IsMulticast() || ip.Unmap() == netip.AddrFrom4([4]byte{255, 255, 255, 255})):
 		return "", errors.New("its address is not that of one machine")
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {

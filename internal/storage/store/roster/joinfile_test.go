@@ -52,7 +52,7 @@ func TestAJoinFileTakesOnlyAddressesThatCanBeDialled(t *testing.T) {
 	for _, address := range []string{
 		"http://a:7440", "http://a", "a/", "10.0.0.1/24", "a,", "a,b", "a;", `"a"`, "root@a", "<host>", "$HOST", "*", "-a", "a..b", "7440",
 		"a:74400", "a:0", "a:", ":7440", "a:http", "a:-1", "a:+1", "a:1:2", "a:7440,", "10.0.0", "10.0.0.256", "10.0.0.1.", "010.0.0.1",
-		"0.0.0.0", "[::]:7440", "224.0.0.1", "255.255.255.255", "[fd00::3", "fd00::3]", "[]", "a\u200b", "a\x00", "a\uff1a7440",
+		"224.0.0.1", "255.255.255.255", "[fd00::3", "fd00::3]", "[]", "a\u200b", "a\x00", "a\uff1a7440",
 	} {
 		if _, err := roster.ReadJoinFile(joinFile(t, "# ours\nstore a "+address)); err == nil || !strings.Contains(err.Error(), "line 2") {
 			t.Errorf("%q gave %v", address, err)
@@ -60,6 +60,7 @@ func TestAJoinFileTakesOnlyAddressesThatCanBeDialled(t *testing.T) {
 	}
 	for _, address := range []string{
 		"a", "node0", "10-0-0-1.pods.local.", "3f2a9c", "store_1:65535", "xn--bcher-kva.example", "[::1]", "[fe80::1%eth0]:1", "127.0.0.1",
+		"0.0.0.0:7440", "[::]:7440", // `torpor cluster init` writes these for servers that were given such a --host.
 	} {
 		if _, err := roster.ReadJoinFile(joinFile(t, "store a "+address)); err != nil {
 			t.Errorf("%q gave %v", address, err)
