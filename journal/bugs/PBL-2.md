@@ -21,6 +21,7 @@ Where AWS's own tools disagree, as about an empty `AWS_PROFILE` or a file with b
 
 We had botocore 1.43 resolve the endpoint of 4,000 random pairs of files and sets of variables, in a network namespace with no route out. The first try still took Amazon in 60 where botocore failed, on a value after `s3 =`.
 Now 3,907 agree, and Torpor takes Amazon in none where botocore does not. It refuses 25 that botocore takes, and finds an endpoint in 68 that botocore refuses, of which it then refuses those that are no URL.
+A later comparison by hand found two more ways to Amazon, both now closed: a no-break space before the `=`, and an `endpoint_url` that is indented below `region`.
 The region still comes only from `?region=` or `AWS_REGION`. To take the profile's would break a cluster whose bucket is in another.
 
 ## Test

@@ -134,6 +134,11 @@ func (a awsSetup) checkUnambiguous(config []awsSection, profile map[string]strin
 	if nested, isSet := profile["s3"]; isSet && !strings.HasPrefix(nested, "\n") {
 		return errNotNested
 	}
+	for key, value := range profile {
+		if strings.Index(value, "\n") > 0 && strings.Contains(value, "\nendpoint_url") {
+			return fmt.Errorf("endpoint_url is indented below %s, which makes it a part of that value", key)
+		}
+	}
 	for _, variable := range []string{"AWS_PROFILE", "AWS_DEFAULT_PROFILE"} {
 		if name, isSet := os.LookupEnv(variable); isSet && (name == "" || name != a.profile) {
 			return fmt.Errorf("%s is empty, or names a second profile", variable)

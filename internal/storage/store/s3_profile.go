@@ -67,7 +67,7 @@ func readAWSFile(path string) ([]awsSection, error) {
 var (
 	lineEnd    = regexp.MustCompile(`\r\n?|\n`)
 	awsHeader  = regexp.MustCompile(`^\[(.+)\]`)
-	awsSetting = regexp.MustCompile(`^([^=:]+?)\s*[=:]\s*(.*)`)
+	awsSetting = regexp.MustCompile(`^([^=:]+)[=:](.*)`)
 )
 
 // parseAWSFile follows the grammar of Python's configparser, as the AWS command line does. Go's libraries for INI files read
@@ -99,11 +99,11 @@ func parseAWSFile(text string) ([]awsSection, error) {
 		case setting == nil || values == nil:
 			problem = "write [SECTION], and below it NAME = VALUE"
 		default:
-			key, keyIndent = strings.ToLower(setting[1]), indent
+			key, keyIndent = strings.ToLower(strings.TrimSpace(setting[1])), indent
 			if _, again := values[key]; again {
 				problem = "the section has this setting already"
 			}
-			values[key] = setting[2]
+			values[key] = strings.TrimSpace(setting[2])
 		}
 		if problem != "" {
 			return nil, fmt.Errorf("line %d: %s", i+1, problem)
