@@ -20,6 +20,8 @@ A value, a path or a user is expanded as bash does between double quotes, but ru
 
 An image with no `PATH` gets the usual one for this, or `/opt:$PATH` would have hidden every command.
 
+The first fix dropped the quotes in a pattern, so `${A#"$B"}` took B for a pattern, and `${A%'.x'}` and `${A////_}` did nothing. They now follow bash 5.2, as does `&` in a replacement.
+
 ## Test
 
     go test ./internal/builder/e2bplan

@@ -24,7 +24,11 @@ var (
 
 	plainVariable  = regexp.MustCompile(`^\$([A-Za-z_]\w*|[0-9])`)
 	bracedVariable = regexp.MustCompile(`^\$\{(#?)([A-Za-z_]\w*|[0-9]+)(\}|:?[-+=?]|##?|%%?|/[/#%]?|\^\^|,,|:)`)
-	globPart       = regexp.MustCompile(`(?s)\\.|\[[!^]?\]?(\[:\w+:\]|[^\]])*\]|.`)
+	globPart       = regexp.MustCompile(`(?s)\\.|\[[!^]?\]?(\[:\w+:\]|\\.|[^\]])*\]|.`)
+
+	// escape keeps quoted text from having a meaning in a pattern or in its replacement, and replacementPart finds what has one there.
+	escape          = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`, `]`, `\]`, `&`, `\&`).Replace
+	replacementPart = regexp.MustCompile(`\\[\\*?[\]&]|&`)
 )
 
 // expansion puts variables into text as bash does between double quotes. It runs no command, so it leaves $(...), backquotes
@@ -39,21 +43,27 @@ type expansion struct {
 }
 
 func (e *expansion) expand(text string) (string, error) {
-	out, _, err := e.word(text, "", 0)
+	out, _, err := e.word(text, "", 0, false)
 	return out, err
 }
 
 // word expands text up to the first of the bytes in stops. rest begins with that byte.
-func (e *expansion) word(text, stops string, depth int) (_, rest string, err error) {
+// A word that is part of an edit may have single quotes too, and what it quotes comes out escaped.
+func (e *expansion) word(text, stops string, depth int, ofEdit bool) (_, rest string, err error) {
 	var out strings.Builder
 	quoted := false
 	for text != "" && (quoted || !strings.Contains(stops, text[:1])) {
 		piece, next := text[:1], text[1:]
+		literal := quoted
 		switch {
 		case strings.HasPrefix(text, `$$`):
 			piece, next = text[:2], text[2:]
-		case piece == `\` && next != "" && strings.Contains("$"+stops, next[:1]):
+		case piece == `\` && next != "" && isEscaped(next[0], depth, ofEdit, quoted):
 			piece, next = next[:1], next[1:]
+			literal = true
+		case piece == "'" && ofEdit && !quoted:
+			piece, next, _ = strings.Cut(next, "'")
+			literal = true
 		case piece == `"` && depth > 0:
 			piece, quoted = "", !quoted
 		case strings.HasPrefix(text, "${"):
@@ -69,6 +79,9 @@ func (e *expansion) word(text, stops string, depth int) (_, rest string, err err
 		if err != nil {
 			return "", "", err
 		}
+		if literal && ofEdit {
+			piece = escape(piece)
+		}
 		out.WriteString(piece)
 		text = next
 	}
@@ -76,6 +89,11 @@ func (e *expansion) word(text, stops string, depth int) (_, rest string, err err
 		return "", "", errors.New(`a "${" has no "}": write \$ for a dollar sign`)
 	}
 	return out.String(), text, nil
+}
+
+// isEscaped reports whether a backslash before the byte next stands for that byte.
+func isEscaped(next byte, depth int, ofEdit, quoted bool) bool {
+	return next == '$' || depth > 0 && (next == '"' || next == '}') || ofEdit && (next == '\\' || !quoted)
 }
 
 // braces expands the ${...} that text begins with.
@@ -98,6 +116,9 @@ func (e *expansion) braces(text string, depth int) (_, rest string, err error) {
 	if operator[0] == '/' {
 		stops = "/}"
 	}
+	if operator == "//" && strings.HasPrefix(rest, "/") {
+		rest = `\` + rest // The pattern cannot be empty, so this slash does not end it.
+	}
 	if operator[0] == ':' && value == "" {
 		isSet = false
 	}
@@ -107,9 +128,9 @@ func (e *expansion) braces(text string, depth int) (_, rest string, err error) {
 		inner = &expansion{values: map[string]string{}, partial: true, room: e.room, patternWork: e.patternWork} // The word is not used.
 	}
 	var word, replacement string
-	word, rest, err = inner.word(rest, stops, depth)
+	word, rest, err = inner.word(rest, stops, depth, strings.Contains("#%/", operator[:1]))
 	if err == nil && rest[0] == '/' {
-		replacement, rest, err = e.word(rest[1:], "}", depth)
+		replacement, rest, err = e.word(rest[1:], "}", depth, true)
 	}
 	if err != nil {
 		return "", "", err
@@ -123,13 +144,15 @@ func (e *expansion) braces(text string, depth int) (_, rest string, err error) {
 	case kind == "?" && !e.partial:
 		err = fmt.Errorf("%.100s: %.200s", name, cmp.Or(word, "it is empty or not set"))
 	case kind == "?":
+	case (kind == "^^" || kind == ",,") && word != "":
+		err = fmt.Errorf("%.100s: a change of case cannot have a pattern", name)
 	case kind == "^^":
 		value = strings.ToUpper(value)
 	case kind == ",,":
 		value = strings.ToLower(value)
 	case kind == ":":
 		value, err = substring(value, word)
-	default:
+	case isSet:
 		value, err = e.edit(value, operator, word, replacement)
 	}
 	return value, rest[1:], err
@@ -194,11 +217,13 @@ func (e *expansion) edit(value, operator, pattern, replacement string) (string, 
 	var out strings.Builder
 	done := 0
 	for _, match := range matcher.FindAllStringSubmatchIndex(value, most) {
-		e.room -= len(replacement)
+		matched := value[match[2]:match[3]]
+		e.room -= len(replacement) + strings.Count(replacement, "&")*len(matched)
 		if e.room < 0 {
 			return "", errNoRoom
 		}
-		out.WriteString(value[done:match[2]] + replacement)
+		out.WriteString(value[done:match[2]])
+		out.WriteString(replacementPart.ReplaceAllStringFunc(replacement, func(part string) string { return cmp.Or(part[1:], matched) }))
 		done = match[3]
 	}
 	return out.String() + value[done:], nil

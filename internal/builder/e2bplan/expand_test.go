@@ -14,7 +14,7 @@ func planWith(env ...string) *Plan {
 
 func TestAValueIsExpandedAsBashDoes(t *testing.T) {
 	t.Parallel()
-	env := []string{"A=one two", "EMPTY=", "FILE=/srv/é/app.tar.gz", "DOLLAR=$A", "V=1.22.3"}
+	env := []string{"A=one two", "EMPTY=", "FILE=/srv/é/app.tar.gz", "DOLLAR=$A", "V=1.22.3", `ODD=[a]*b\c*&`}
 	values := []string{
 		"$A", "${A}s", "$As", "/opt:$UNSET", "${UNSET}x", "$DOLLAR", "$", "5$ and $ 6", "a$-", `\$A`, `C:\dir\n`, "'$A'", "$1x", "${12}", "}{",
 		"${UNSET:-$A}", "${UNSET:-${EMPTY:-${V}}}!", `${UNSET:-"a}b"}`, `${UNSET:-a\}b}`, "${UNSET:-}", "${UNSET:-http://a:1/b}",
@@ -22,6 +22,8 @@ func TestAValueIsExpandedAsBashDoes(t *testing.T) {
 		"${FILE#*/}", "${FILE##*/}", "${FILE%.*}", "${FILE%%.*}", "${V%.[0-9]}", "${V#[!.]?}", "${V%x}", "${V#}", `${V%\.3}`, "${UNSET%/}",
 		"${V/./-}", "${V//./}", "${V//.}", "${V/#1/v}", "${V/%3/x}", "${V/2*/$A}", `${FILE//\//_}`, "${V//[[:digit:]]/x}", "${V/}",
 		"${V:2}", "${V:0:4}", "${V: -1}", "${V:2:-2}", "${V:9}", "${V::1}", "${FILE:5:1}",
+		`${V%'.3'}`, `${V/'.'/'-'}`, `${ODD##*"*"}`, `${ODD//'*'/"?"}`, `${ODD#"$ODD"}`, `${ODD#"[a]"}`, `${ODD//\\//}`, `${V//[.\]]/_}`,
+		"${FILE////_}", "${FILE///}", `${V//./\&}`, `${V/./"$ODD"}`, "${UNSET/#/x}", `${UNSET:-\"a\"}`, `${UNSET:-'$V'}`, "${V%'}",
 		"${A", "${}", "${A B}", "${A:-${B}",
 	}
 	for _, name := range []string{"A", "EMPTY", "UNSET"} {
@@ -70,6 +72,7 @@ func TestNoValueCanSwampANode(t *testing.T) {
 	t.Parallel()
 	for _, value := range []string{
 		"${A//?/${A//?/$A}}", strings.Repeat("${A%$A}", 1000), strings.Repeat("${B:-", 100_000), strings.Repeat("${A:0:1}", 100_000),
+		"${A/*/" + strings.Repeat("&", 10_000) + "}",
 	} {
 		if _, err := planWith("A="+strings.Repeat("x", 10_000)).expand(value, MostVariableBytes); err == nil {
 			t.Errorf("%.30s was expanded", value)
