@@ -10,7 +10,7 @@ Docker puts those files in every container, so images leave them out.
 
 ## Fix
 
-A new template gets the link `/etc/mtab`, and `/etc/hostname` if it has none.
+A new template gets the link `/etc/mtab`, and an `/etc/hostname` that agrees with `hostname`. The first fix kept an image's own file, which names the machine that built it. Docker hides that.
 Docker's `::1 localhost` is left out of `/etc/hosts` on purpose. It would move the servers of programs that work today to another address.
 
 ## Test

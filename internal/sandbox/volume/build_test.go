@@ -135,6 +135,7 @@ func TestBuildAddsWhatAGuestNeeds(t *testing.T) {
 		{folder("tmp"), file("proc", ""), symlink("etc/resolv.conf", "/run/gone"), other(tar.TypeFifo, "etc/hosts", "")},
 		{file("etc/hosts", "10.0.0.1 db\n"), file("etc/resolv.conf", "nameserver 8.8.8.8\n")},
 		{file("etc/mtab", ""), file("etc/hostname", "")},
+		{file("etc/mtab", ""), file("etc/hostname", "buildkitsandbox\n")},
 	} {
 		v := unpacked(t, entries...)
 		for name, mode := range map[string]uint32{"tmp": 0o1777, "proc": 0o755, "dev": 0o755, "sys": 0o755} {

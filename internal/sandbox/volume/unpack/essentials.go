@@ -41,10 +41,9 @@ func (u *unpacker) addEssentials() error {
 			return err
 		}
 	}
-	if u.readText("/etc/hostname") == "" {
-		if err := write("/etc/hostname", "localhost\n"); err != nil {
-			return err
-		}
+	// An image's own file names the machine that built it.
+	if err := write("/etc/hostname", "localhost\n"); err != nil {
+		return err
 	}
 	if err := u.add(&tar.Header{Typeflag: tar.TypeSymlink, Name: "/etc/mtab", Linkname: "/proc/mounts", ModTime: now}, nil); err != nil {
 		return err
