@@ -45,6 +45,7 @@ func TestDashboard(t *testing.T) {
 		t.Run("ALimitedTokenSeesOnlyItsActors", r.aLimitedTokenSeesOnlyItsActors) &&
 		t.Run("ASlowRequestsWakeCountsAtOnce", r.aSlowRequestsWakeCountsAtOnce) &&
 		t.Run("ALongListHasPages", r.aLongListHasPages) &&
+		t.Run("ASplitRequestIsNotJustCalledLost", r.aSplitRequestIsNotJustCalledLost) &&
 		t.Run("TextIsNeverMarkup", r.textIsNeverMarkup) &&
 		t.Run("ScrollingHidesNothingNew", r.scrollingHidesNothingNew) &&
 		t.Run("AThousandNodes", r.aThousandNodes) &&
@@ -127,6 +128,11 @@ func (r fixture) aWorkerFillsAndEmpties(t *testing.T) {
 		p.shows(tiers, step[1])
 	}
 	p.shows(".slot:not(:empty), #in-use p, #actor .pill", `0 of 6 \| Asleep`)
+
+	rig.Check(t, post(t, r.api, "ada/http/"))
+	p.shows(".wake-times p:first-of-type",
+		`\d.* m?s from the store .* queue .* lease .* restore .* then the guest began its answer in \d.* m?s`)
+	rig.Check(t, post(t, r.api, "ada/pause?drop=true"))
 }
 
 func (r fixture) aTimelineOutlivesItsNode(t *testing.T) {
@@ -228,6 +234,15 @@ func (r fixture) aLongListHasPages(t *testing.T) {
 	p.shows(".result .id, .pages button", `many-15 \| many-16 \| Previous`)
 	p.do(chromedp.Click(chromedp.CSS(".pages button")))
 	p.shows(".result .id, .pages button", `many-00 .* many-14 \| Next`)
+}
+
+func (r fixture) aSplitRequestIsNotJustCalledLost(t *testing.T) {
+	split := []client.SeqRange{{First: 4, Last: 4}}
+	timeline, _ := json.Marshal(client.Timeline{Actor: client.Actor{ID: "a", Lost: split, InPart: split}, Stays: []client.Stay{}})
+	r.admin(t).yields(fmt.Sprintf(`import("./actor.js").then((m) => {
+		m.showActor(%s);
+		return document.querySelector(".in-part").innerText;
+	})`, timeline), "Only a part was undone of request 4. The guest may have finished that work since.")
 }
 
 func (r fixture) textIsNeverMarkup(t *testing.T) {

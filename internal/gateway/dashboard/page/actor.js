@@ -20,6 +20,7 @@ const awake = { running: "Running on ", waiting: "Waiting on " };
 const state = (a) => (awake[a.state] ? el("span.pill.awake", awake[a.state] + a.node) : el("span.pill", "Asleep"));
 const span = (word, first, last) => (first === last ? `${word} ${first}` : `${word}s ${first}–${last}`);
 const requests = (range) => span("request", range.first_seq, range.last_seq);
+const latest = (ranges) => ranges.slice(-8).map(requests).join(", ") + (ranges.length > 8 ? ", and more" : "");
 
 // showFound shows one page of a search. pages has a function for each button that leads to another, by its label.
 export function showFound(prefix, actors, pages) {
@@ -52,15 +53,16 @@ export function showActor({ actor, stays: entries, wakes = [], untimed_on: untim
   const earlier = actor.lost.filter((range) => !shown.has(range.last_seq));
   const loop = actor.crash_loop;
   const noEntries = actor.epoch === 0 ? "It has never run. Its first request will wake it." : "Its timeline begins with its next wake.";
-  const earlierText = earlier.slice(-8).map(requests).join(", ") + (earlier.length > 8 ? ", and more" : "");
+  const inPart = actor.in_part ?? [];
   fill($("#found"));
   fill($("#actor"), back(),
     el("div.title", el("h2.id", actor.id), state(actor)),
     el("p.note", "Template " + actor.template),
     el("dl", facts.map(([name, n]) => el("div", el("dt", name), el("dd", whole(n))))),
     loop && el("p.warning", `It crashes at each wake, ${plural(loop.crashes, "time")} so far: `, el("code", loop.cause)),
+    inPart.length > 0 && el("p.note.in-part", `Only a part was undone of ${latest(inPart)}. The guest may have finished that work since.`),
     entries.length === 0 ? el("p.empty", noEntries) : el("ol", entries.flatMap((entry, i) => events(entry, entries[i - 1])).reverse()),
-    earlier.length > 0 && el("p.note", `Other crashes lost ${earlierText}.`),
+    earlier.length > 0 && el("p.note", `Other crashes lost ${latest(earlier)}.`),
     wakes.length + untimedOn.length > 0 && wakeTimes(wakes, untimedOn, entries.findLast((entry) => entry.node) ?? {}));
 }
 
