@@ -138,7 +138,7 @@ func downloadDuringUpload(t *testing.T, path string) {
 	const size = 1 << 20
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
-	target := "/files?username=root&path=" + path
+	target := "/files?path=" + path + asMe()
 	upload := func(letter string) {
 		answer := httptest.NewRecorder()
 		a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, target, strings.NewReader(strings.Repeat(letter, size))))
@@ -196,7 +196,7 @@ func TestADownloadThatBeginsDuringAnUploadGetsAllOfIt(t *testing.T) {
 	a := New("", "")
 	a.uploads.folder = t.TempDir()
 	path := filepath.Join(t.TempDir(), "file")
-	target := "/files?username=root&path=" + path
+	target := "/files?path=" + path + asMe()
 	answer := httptest.NewRecorder()
 	var downloading sync.WaitGroup
 	beginDownload := func() {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/user"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -32,7 +33,7 @@ func TestAFileIsReplacedOnlyByAWholeOne(t *testing.T) {
 			post := func(query string, body io.Reader, succeeds bool, want string) {
 				t.Helper()
 				answer := httptest.NewRecorder()
-				a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/files?path="+path+query, body))
+				a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/files?path="+path+query+asMe(), body))
 				got, _ := os.ReadFile(file)
 				if (answer.Code == http.StatusOK) != succeeds || string(got) != want {
 					t.Errorf("%s of %d bytes got %s, and the file has %d bytes: %.9s", query, size, answer.Body, len(got), got)
@@ -55,10 +56,19 @@ func TestAFileIsReplacedOnlyByAWholeOne(t *testing.T) {
 	}
 }
 
+// asMe names the user who runs the test, since only root can give a file to another.
+func asMe() string {
+	me, err := user.Current()
+	if err != nil {
+		panic(err)
+	}
+	return "&username=" + me.Username
+}
+
 // uploadTo sends one request of an upload, and reports whether it succeeded.
 func uploadTo(a *Agent, path, query string, body io.Reader) bool {
 	answer := httptest.NewRecorder()
-	a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/files?path="+path+query, body))
+	a.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/files?path="+path+query+asMe(), body))
 	return answer.Code == http.StatusOK
 }
 
