@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/api"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
@@ -21,7 +22,7 @@ var errNoSandboxes = actor.Errorf(actor.NotDelivered, "this node has no sandboxe
 // transfers implements api.Transfers.
 type transfers struct{ d *daemon }
 
-func (t transfers) Export(ctx context.Context, w io.Writer, e registry.Export, what registry.Import, onlyFiles bool) error {
+func (t transfers) Export(ctx context.Context, w io.Writer, e registry.Export, what registry.Import, form api.ExportForm) error {
 	rt := t.d.runtime
 	if rt == nil {
 		return errNoSandboxes
@@ -31,7 +32,7 @@ func (t transfers) Export(ctx context.Context, w io.Writer, e registry.Export, w
 		return err
 	}
 	defer image.Close()
-	if !onlyFiles {
+	if !form.OnlyFiles {
 		h := actorfile.Header{
 			Template: what.Template.Name, Spec: what.Template.Spec, Build: image.Build(), Lasting: e.Lasting,
 			Seq: e.Seq, Labels: what.Labels, Timers: e.Timers,
@@ -40,7 +41,7 @@ func (t transfers) Export(ctx context.Context, w io.Writer, e registry.Export, w
 		if err != nil {
 			return err
 		}
-		return actorfile.Write(iopriority.With(ctx, iopriority.Background), w, h, image, undone)
+		return actorfile.Write(iopriority.With(ctx, iopriority.Background), w, h, image, undone, form.Answers)
 	}
 	stop := context.AfterFunc(ctx, image.Close) // Nothing else ends a volume's reads.
 	defer stop()

@@ -107,6 +107,20 @@ func TestAnImportKeepsSpentIDsAndAnswers(t *testing.T) {
 	s.holds(once+"-fork", "a b b")
 }
 
+// A kept answer may show what the guest had erased before the token was made.
+func TestAnActorsTokenExportsSpentIDsButNoAnswers(t *testing.T) {
+	t.Parallel()
+	s := shared(t)
+	id := rig.NewName("keeper")
+	s.torpor("template", "create", id, "--rootfs", rig.PythonRootfs, "--agent", "--port", "8080",
+		"--copy", filepath.Join(rig.Root, "test", "testdata", "probe.py")+":/guest.py", "--", "python3", "/guest.py")
+	rig.Check(t, s.api.CreateActor(t.Context(), id, id))
+	s.note(id, "secret")
+	file := s.as(client.Scope{Actor: id}).export(id)
+	rig.Check(t, s.api.Import(t.Context(), id+"-copy", bytes.NewReader(file)))
+	rig.Equal(t, "a repeat", client.Code(s.call(id+"-copy", "secret").Err()), client.AlreadyRan)
+}
+
 func TestATenantMovesFilesAndOnlyAnAdminImportsMemory(t *testing.T) {
 	t.Parallel()
 	admin := shared(t)

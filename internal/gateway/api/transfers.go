@@ -20,10 +20,18 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
+// ExportForm says how much of an actor an export has.
+type ExportForm struct {
+	// OnlyFiles asks for a tar of its files.
+	OnlyFiles bool
+	// Answers adds those that are kept for repeats. They may show what the guest has since erased.
+	Answers bool
+}
+
 // Transfers moves actors' checkpoints into and out of the store.
 type Transfers interface {
 	// Export writes an actor's file, or else a tar of its files. what describes the actor.
-	Export(ctx context.Context, w io.Writer, e registry.Export, what registry.Import, onlyFiles bool) error
+	Export(ctx context.Context, w io.Writer, e registry.Export, what registry.Import, form ExportForm) error
 	// Import makes an actor from such a file.
 	Import(ctx context.Context, id actor.ID, file io.Reader, withMemory bool) error
 	// ImportFiles makes an actor that has the files of a tar, and the command and the limits of a template.
@@ -80,7 +88,8 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 	markWhole := beginStream(r)
 	sent := &watchedWriter{Writer: w}
 	out := bufio.NewWriterSize(sent, 256<<10)
-	if err = s.Transfers.Export(ctx, out, e, what, onlyFiles); err == nil {
+	form := ExportForm{OnlyFiles: onlyFiles, Answers: grantOf(r).Manages()}
+	if err = s.Transfers.Export(ctx, out, e, what, form); err == nil {
 		err = out.Flush()
 	}
 	if err != nil && sent.begun {

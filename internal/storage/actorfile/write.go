@@ -27,8 +27,8 @@ type writer struct {
 }
 
 // Write writes the file of an actor whose checkpoint is image. A file that it has not finished cannot be read.
-// undone has the spent ids that no checkpoint holds yet.
-func Write(ctx context.Context, out io.Writer, h Header, image *checkpoint.Image, undone []actor.Entry) error {
+// undone has the spent ids that no checkpoint holds yet. The kept answers are left out unless withAnswers is set.
+func Write(ctx context.Context, out io.Writer, h Header, image *checkpoint.Image, undone []actor.Entry, withAnswers bool) error {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(recordsAtOnce),
 		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
 	if err != nil {
@@ -49,7 +49,7 @@ func Write(ctx context.Context, out io.Writer, h Header, image *checkpoint.Image
 	if err := w.record(append([]byte{kindHeader}, text...)); err != nil {
 		return err
 	}
-	if err := w.ledger(ctx, image.Ledger, undone); err != nil {
+	if err := w.ledger(ctx, image.Ledger, undone, withAnswers); err != nil {
 		return err
 	}
 	for part := range slices.Chunk(state, maxRecord/2) {
@@ -76,7 +76,7 @@ func (w *writer) record(contents []byte) error {
 	return err
 }
 
-func (w *writer) ledger(ctx context.Context, l *checkpoint.Ledger, undone []actor.Entry) error {
+func (w *writer) ledger(ctx context.Context, l *checkpoint.Ledger, undone []actor.Entry, withAnswers bool) error {
 	var entries []actor.Entry
 	flush := func() error {
 		for some := range slices.Chunk(entries, ledger.Capacity) {
@@ -95,6 +95,9 @@ func (w *writer) ledger(ctx context.Context, l *checkpoint.Ledger, undone []acto
 		return flush()
 	}
 	answer := func(seq actor.Seq, data []byte) error {
+		if !withAnswers {
+			return nil
+		}
 		return w.record(append(le.AppendUint64([]byte{kindAnswer}, uint64(seq)), data...))
 	}
 	err := l.EachSaved(ctx, id, answer)
