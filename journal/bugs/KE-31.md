@@ -20,7 +20,7 @@ To wait longer would hold up the answer of the first kind. The second gets a res
 
 Such a request is now in `in_part`, and still not in `lost`: see [split-requests](../split-requests.md).
 
-The status tells the two guests with an unread body apart. A refusal stays true whatever becomes of the body, and gets out. A 2xx answer does not, and is broken off.
+The status tells the two guests with an unread body apart. A refusal stays true whatever becomes of the body, and gets out. A 2xx answer does not, and is broken off, unless the guest's kernel has the whole body.
 
 ## Test
 
