@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
@@ -27,7 +28,7 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 		return nil, err
 	}
 	if err := inc.awaitSyncs(ctx, streamPatience); err != nil { // The output may say that a commit has been made.
-		return nil, err
+		return nil, fmt.Errorf("the output waits for a checkpoint of what the guest has synced: %w", err)
 	}
 	if err := inc.confirm(ctx); err != nil {
 		return nil, err

@@ -41,13 +41,17 @@ type Reader struct {
 
 // Next returns what the actor has written since the last call. It tries until ctx ends, or the actor is not found.
 func (r *Reader) Next(ctx context.Context) ([]byte, error) {
+	var why error
 	for {
 		text, err := r.try(ctx)
 		if err == nil || actor.CodeOf(err) == actor.NotFound {
 			return text, err
 		}
+		if why == nil || ctx.Err() == nil { // A try that ctx has cut short knows less than the one before.
+			why = err
+		}
 		if wait.Sleep(ctx, retryEvery) != nil {
-			return nil, actor.Errorf(actor.NotDelivered, "the actor's output could not be read (%v): try again", err)
+			return nil, actor.Errorf(actor.NotDelivered, "the actor's output could not be read (%v): try again", why)
 		}
 	}
 }

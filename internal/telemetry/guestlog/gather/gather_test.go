@@ -3,6 +3,7 @@ package gather
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -33,5 +34,27 @@ func TestNoOutputIsShownBeforeTheCatalogHasItsRecord(t *testing.T) {
 		if text, err := r.try(t.Context()); err != nil || string(text) != "paid" {
 			t.Errorf("once the catalog has %s, its output is %q, %v", name, text, err)
 		}
+	}
+}
+
+func TestOutputThatIsWithheldSaysWhy(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	tries := 0
+	r := &Reader{Sources: Sources{
+		Lookup: func(context.Context, actor.ID) (actor.Record, error) {
+			return actor.Record{Holder: actor.Holder{Node: "ann"}}, nil
+		},
+		Live: func(context.Context, actor.Record, guestlog.Position) ([]guestlog.Chunk, error) {
+			tries++
+			if tries == 1 {
+				return nil, errors.New("it waits for a checkpoint")
+			}
+			giveUp()
+			return nil, ctx.Err()
+		},
+	}}
+	if _, err := r.Next(ctx); err == nil || !strings.Contains(err.Error(), "waits for a checkpoint") {
+		t.Errorf("got %v", err)
 	}
 }
