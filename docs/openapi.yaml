@@ -1184,7 +1184,7 @@ components:
             crashes: {$ref: "#/components/schemas/Count"}
             cause: {type: string}
             next_wake: {type: string, format: date-time}
-            needs_reboot: {type: boolean, description: "It is not woken again, even at `next_wake`, until it is rebooted or rewound."}
+            needs_reboot: {type: boolean, description: "It is not woken again, even at `next_wake`, until it is rebooted or rewound, or its limits change."}
             fallbacks:
               type: array
               description: The earlier checkpoints that a rewind can go back to, the newest first.

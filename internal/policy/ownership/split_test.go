@@ -59,6 +59,13 @@ func TestASplitHeadGetsOneTry(t *testing.T) {
 	reboot := func(r actor.Record) actor.Record {
 		return Reboot(r, Checkpoint{Head: actor.Head{Epoch: 99}, Seq: r.Seq}, actor.Reboot{Key: 1}).Record
 	}
+	moreRAM := func(r actor.Record) actor.Record {
+		s, err := SetLimits(r, actor.LimitChange{To: actor.Limits{Memory: 1 << 30}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s.Record
+	}
 	for name, c := range map[string]struct {
 		steps []func(actor.Record) actor.Record
 		fatal bool
@@ -71,6 +78,8 @@ func TestASplitHeadGetsOneTry(t *testing.T) {
 		"only its nodes crash":              {steps(crash, wake, crash, wake, crash), false},
 		"its restore fails":                 {steps(crash, wake, refused), false},
 		"the request ended before any exit": {steps(save, exit, wake, exit), false},
+		"it is given more RAM":              {steps(exit, wake, exit, moreRAM), false},
+		"it exits even then":                {steps(exit, wake, exit, moreRAM, wake, exit), true},
 		"it is rebooted":                    {steps(exit, wake, exit, wake, reboot), false},
 	} {
 		r := splitHead()
