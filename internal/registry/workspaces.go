@@ -118,7 +118,7 @@ func (w Workspace) ToldToAll() uint64 {
 type Caller struct {
 	Key  string // Key has the ids of the key's lineage.
 	Told uint64
-	// Clients has the numbers of the latest that connected after At rollbacks. Once one of those has been told, Told becomes At.
+	// Clients has the numbers of the first and the latest that connected after At rollbacks. Once one is told, Told becomes At.
 	Clients []uint64
 	At      uint64
 	Since   time.Time `json:",omitzero"` // Since is when the first of those connected.

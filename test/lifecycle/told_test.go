@@ -173,6 +173,10 @@ func TestAProxyHidesNoRollback(t *testing.T) {
 	const proxy = "X-Forwarded-Proto: https"
 	rig.Equal(t, "a client from before the crash", b.reads(b.first, false, proxy), toldAlways)
 	rig.Equal(t, "its link", b.reads(b.first, true, proxy), toldAlways)
+	for _, call := range [][2]string{{"GET", "/files?path=/guest.py"}, {"POST", "/filesystem.Filesystem/Stat"}} {
+		_, body := b.call(call[0], call[1], "{}", "E2b-Sandbox-Id: "+b.id, "X-Access-Token: "+b.first, "Content-Type: application/json", proxy)
+		rig.Equal(t, "whether this says how to go on: "+body, strings.Contains(body, "Sandbox.connect"), true)
+	}
 	later := b.connect()
 	rig.Equal(t, "the first client since", b.reads(later, false, proxy), toldOnce)
 	rig.Equal(t, "the next client since", b.reads(b.connect(), false, proxy), notTold)

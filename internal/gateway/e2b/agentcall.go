@@ -81,8 +81,8 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 		}
 		panic(http.ErrAbortHandler) // The connection is aborted, so that the client cannot take part of an answer for the whole.
 	case isConnect(r):
-		e := connectError(err)
 		defer s.beginTelling(w, r, err)()
+		e := connectError(err)
 		replyWhole(w, connectStatus(e.Code), e)
 	case actor.CodeOf(err) == actor.NotFound:
 		// The SDK would take a 404 to mean that the file does not exist.

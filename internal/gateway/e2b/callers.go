@@ -47,7 +47,10 @@ func (s *Server) connectCaller(ctx context.Context, ws *registry.Workspace, key 
 		caller.Clients = nil
 	}
 	if told < rollbacks && rollbacks == caller.At {
-		caller.Clients = appendKeeping(maxCallerClients, caller.Clients, uint64(c))
+		caller.Clients = append(slices.Clone(caller.Clients), uint64(c))
+		if len(caller.Clients) > maxCallerClients {
+			caller.Clients = slices.Delete(caller.Clients, 1, 2) // The first stays, for connectedAfter.
+		}
 		ws.Callers = appendKeeping(maxCallers, others, caller)
 	}
 	return c
@@ -56,6 +59,13 @@ func (s *Server) connectCaller(ctx context.Context, ws *registry.Workspace, key 
 // appendKeeping returns a copy of list that ends with last, and drops the first elements if there would be more than most.
 func appendKeeping[T any](most int, list []T, last T) []T {
 	return append(slices.Clone(list[max(0, len(list)-most+1):]), last)
+}
+
+// connectedAfter reports whether the client is known to have connected after so many rollbacks. Clients are numbered in order.
+func (c client) connectedAfter(ws *registry.Workspace, rollbacks uint64) bool {
+	return slices.ContainsFunc(ws.Callers, func(caller registry.Caller) bool {
+		return caller.At >= rollbacks && len(caller.Clients) > 0 && client(caller.Clients[0]) <= c
+	})
 }
 
 // callerIn returns the entry of the client's API key, if that lists the client. Otherwise it returns nil.

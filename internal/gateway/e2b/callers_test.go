@@ -104,3 +104,27 @@ func TestManyKeysThatTakeTurnsAreEachToldOnce(t *testing.T) {
 		t.Errorf("a key's row has outlived its sandbox: %d, %v", told, err)
 	}
 }
+
+func TestBehindAProxyAnyNumberOfClientsSinceACrashAreToldOnce(t *testing.T) {
+	ws := registry.Workspace{Clients: []registry.ClientRun{{}}}
+	connect := func(rollbacks uint64) client {
+		return new(Server).connectCaller(t.Context(), &ws, apiKey("jobs", -time.Hour), rollbacks)
+	}
+	isLetThrough := func(c client, rollbacks uint64) bool {
+		(&crashReport{to: c, rollbacks: rollbacks, throughProxy: true}).noteArrival(&ws)
+		return c.told(ws) == rollbacks
+	}
+	earlier := connect(0)
+	var since []client
+	for range 2 * maxCallerClients {
+		since = append(since, connect(1))
+	}
+	for _, c := range since {
+		if !isLetThrough(c, 1) {
+			t.Errorf("client %d keeps failing", c)
+		}
+	}
+	if isLetThrough(creator, 1) || isLetThrough(earlier, 1) || isLetThrough(since[1], 2) {
+		t.Error("a client from before a crash was let through")
+	}
+}

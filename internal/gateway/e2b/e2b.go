@@ -333,6 +333,7 @@ func (s *Server) report(w http.ResponseWriter, r *http.Request, err error) {
 		return
 	}
 	httpx.CloseIfBodyUnread(w, r)
+	defer s.beginTelling(w, r, err)()
 	e := s.describeError(err)
 	if e.Code == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")
@@ -343,7 +344,6 @@ func (s *Server) report(w http.ResponseWriter, r *http.Request, err error) {
 	if e.Code == http.StatusGatewayTimeout && makesSomething(r) {
 		w.Header().Set("Should-Retry", "false") // The newest SDK would try again, and so make a second one.
 	}
-	defer s.beginTelling(w, r, err)()
 	replyWhole(w, e.Code, e)
 }
 

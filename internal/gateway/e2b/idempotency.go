@@ -102,7 +102,8 @@ func (s *Server) beginAttempt(r *http.Request, g token.Grant) (a registry.Attemp
 	ours := registry.Attempt{Digest: mac.Sum(nil)[:16], Seed: rand.Text(), Began: time.Now().UTC()}
 
 	for ctx := r.Context(); ; {
-		err := callRegistry(ctx, actor.NotDelivered, func(ctx context.Context) (err error) {
+		// A client that left in the middle of this step would leave an attempt that nobody ends.
+		err := callRegistry(context.WithoutCancel(ctx), actor.NotDelivered, func(ctx context.Context) (err error) {
 			a, err = s.Registry.Workspaces().BeginAttempt(ctx, cmp.Or(g.TenantID, g.Name), key, !g.Admin(), ours)
 			return err
 		})

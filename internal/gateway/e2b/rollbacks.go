@@ -170,8 +170,8 @@ func (s *Server) reportCrash(ctx context.Context, ws registry.Workspace, to clie
 func (c *crashReport) Error() string { return errCrashed.Error() + c.advice }
 func (*crashReport) Unwrap() error   { return errCrashed }
 
-// beginTelling must come before err is written to w, and finish after. If err is a crashReport, finish waits until the
-// client's machine has acknowledged it, and only then records that the client has been told. If anything fails on the way,
+// beginTelling must come before the text of err is taken, and finish after it is written. If err is a crashReport, finish waits until
+// the client's machine has acknowledged it, and only then records that the client has been told. If anything fails on the way,
 // the client's next call is told again.
 func (s *Server) beginTelling(w http.ResponseWriter, r *http.Request, err error) (finish func()) {
 	report, ok := errors.AsType[*crashReport](err)
@@ -216,9 +216,8 @@ func (c *crashReport) noteArrival(ws *registry.Workspace) {
 	ws.Told = max(ws.Told, c.rollbacks)
 	to := c.to.signer()
 	caller := to.callerIn(ws)
-	connectedSince := caller != nil && caller.At >= c.rollbacks
 	switch {
-	case !to.isKnownTo(*ws) || c.throughProxy && !connectedSince:
+	case !to.isKnownTo(*ws) || c.throughProxy && !to.connectedAfter(ws, c.rollbacks):
 	case to != c.to:
 		links := linksOf(*ws)
 		to.noteTold(&links, c.rollbacks)
