@@ -33,3 +33,6 @@ A model that tested this fix found that a move was refused after a plain `HEAD` 
 
 Its bytes and times could be those of an idle connection. But a move is optional, so it now goes by the rule for sleep: such an answer counts for 2 minutes of silence, and not for 5 s.
 A move is refused for that much longer after a call on a connection that is kept alive, and a pause still forces it. `TestATLSCallWhoseAnswerPausesIsAwaited` fails with the 5 s.
+
+`TestSecrets` met that price. It moves an actor that has a stopped Node program with a connection kept alive, and the move was refused. It now ends that program first.
+For a host with egress headers the node does see the answer's end, and could tell the network. That was not built.
