@@ -236,6 +236,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 
 func (d *daemon) start(ctx context.Context) error {
 	steps := []func(context.Context) error{
+		d.fitMemory,
 		d.holdFolders,
 		d.checkForm,
 		d.startRegistry,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
@@ -34,6 +35,20 @@ const (
 	// minSlack is the least that is left for guests that outgrow their estimates. It is a judgement.
 	minSlack = 64 << 20
 )
+
+// fitMemory lowers a bound that is above what the machine or the cgroup has. The node's own heap and caches are sized by the bound,
+// and to park guests fills them, so the kernel would otherwise kill the node just when RAM is short.
+func (d *daemon) fitMemory(context.Context) error {
+	own, err := cgroup.Own()
+	if err != nil {
+		return nil // The pool of sandboxes reports that, with advice.
+	}
+	if machine := own.Capacity().Bytes; d.Memory > machine {
+		d.Log.Warn("--node-memory is more than this machine has, so the node keeps to that", "bytes", machine)
+		d.Memory = machine
+	}
+	return nil
+}
 
 // share returns one part in so many of the bound's first GiB, and half as much of the rest, up to 1 GiB in all.
 // A large node's caches need not grow as fast as its guests' RAM.

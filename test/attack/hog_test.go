@@ -211,7 +211,7 @@ func TestASmallMachine(t *testing.T) {
 // The node's bound is far above what its machine has. Each guest fits alone, and the four do not.
 func TestGuestsTakeTurnsOnAMachineThatIsShortOfMemory(t *testing.T) {
 	t.Parallel()
-	r := newHogCluster(t, 1536*mib, 3000, "--node-memory", "8GiB")
+	r := newHogCluster(t, 1150*mib, 3000, "--node-memory", "8GiB")
 	template := r.template(t, client.Spec{Memory: 1 << 30, Disk: 64 * mib})
 	var all sync.WaitGroup
 	for range 4 {
