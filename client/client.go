@@ -8,8 +8,8 @@
 //		s.Accept(lost) // and do again what lost.Undid
 //	}
 //
-// A Client from New alone hides nothing: it never retries or follows a
-// redirect, and Call returns the status, headers and body as they came.
+// A Client from New alone follows no redirect, and Call returns the status, headers and body as they came.
+// It sends a request again only if that was refused because a later one had passed it at another router.
 package client
 
 import (
@@ -176,6 +176,11 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 	if c.routers != nil {
 		return c.retry(ctx, method, path, header, body, false)
 	}
+	return c.sendUntilNotPassed(ctx, method, path, header, body)
+}
+
+// send sends a request exactly once.
+func (c *Client) send(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.URL+path, body)
 	if err != nil {
 		return nil, err

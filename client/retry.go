@@ -288,7 +288,7 @@ func (c *Client) sendOnce(
 	if closer, ok := body.(io.ReadCloser); ok && body != http.NoBody {
 		body = keptUnlessSent{closer, &connected}
 	}
-	resp, err := c.plainClient(router).Open(httptrace.WithClientTrace(ctx, trace), method, path, header, body)
+	resp, err := c.plainClient(router).send(httptrace.WithClientTrace(ctx, trace), method, path, header, body)
 	if err == nil && whole {
 		err = bufferBody(resp)
 	}
@@ -313,7 +313,7 @@ func (k keptUnlessSent) Close() error {
 	return k.ReadCloser.Close()
 }
 
-// plainClient returns a client, which never retries, of the router with the given number.
+// plainClient returns a plain client of the router with the given number.
 func (c *Client) plainClient(router int64) *Client {
 	urls := c.routers.urls
 	return &Client{URL: urls[int(router)%len(urls)], Token: c.Token, HTTP: c.HTTP}

@@ -33,7 +33,7 @@ func shellWord(text string) string {
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
-// newClient returns a client, which never retries, of the router that TORPOR_URL, TORPOR_TOKEN and TORPOR_CA describe.
+// newClient returns a plain client of the router that TORPOR_URL, TORPOR_TOKEN and TORPOR_CA describe.
 func newClient() (*client.Client, error) {
 	token, err := textfile.Decode([]byte(os.Getenv("TORPOR_TOKEN"))) // It is often set from a file.
 	if err != nil {
