@@ -30,7 +30,7 @@ Both limits came from [NEW-195](bugs/NEW-195.md), where one hung guest kept a st
 
 ## What stays
 
-`torpor up` still kills a node by itself if the registry has lost its quorum for good, or the node's link cannot be mended. The registry will commit nothing of that node's, so its work was lost before the stop.
+`torpor up` at first still killed a node by itself if the registry had lost its quorum, or the node's link could not be mended. [That could lose work](order-and-stops-review.md), so it too needs the second signal now.
 A concurrent request may be a long poll, and is still cut. The cluster of a test or a benchmark gives itself the second signal after 40 s.
 
 A drain now gives an outbound call the same 10 minutes as SIGTERM. It gave 30 s, so the careful way to stop a node was the harsher one.

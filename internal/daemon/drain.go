@@ -201,6 +201,8 @@ func (d *daemon) sayWhatIsAwaited(ctx context.Context) {
 		if held, why := d.node.Held(); held > 0 {
 			d.Log.Warn(stopsignal.Waits+": reboot or delete one that is stuck, or send a second signal to give up what cannot be saved",
 				"actors", held, "why", why, "api", d.Listen)
+		} else {
+			d.Log.Info(stopsignal.AllSaved)
 		}
 	}
 }

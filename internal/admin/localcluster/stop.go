@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,7 +23,7 @@ const (
 	disposablePatience = 40 * time.Second
 	// lookEvery is how often a stop looks at the nodes that have not ended yet.
 	lookEvery = 5 * time.Second
-	// patientLooks is how many looks come between two lines in the log, and how many in a row must find that a node can never save.
+	// patientLooks is how many looks come between two lines in the log, and how many in a row must find that a node cannot save.
 	patientLooks = 4
 	// The registry and the store have synced all that they acknowledged, so killing them loses nothing.
 	serverStopTimeout = 10 * time.Second
@@ -97,15 +96,16 @@ func (r *run) forEachInParallel(match func(Process) bool, do func(Process) error
 type stoppingNode struct {
 	Process
 	startedHere bool   // startedHere is set if it was a live child of this run's when the stop began.
-	hopeless    int    // hopeless counts the looks in a row that have found that it can never save.
+	hopeless    int    // hopeless counts the looks in a row that have found that it cannot save.
 	err         error  // err says why it was killed.
 	awaits      string // awaits is what it last said that it waits for.
+	allSaved    bool   // allSaved is set if it has last said, during this stop, that it has no unsaved work.
 }
 
 // stopNodes stops every node, and removes whatever they have left behind.
 //
 // A node has the only copy of its actors' unsaved work, so it is waited for without limit, and whatever may be in its way is removed.
-// It is killed only if it can never save, or if the cluster is disposable.
+// It is killed only if the cluster is disposable, or if it cannot save, and has either nothing to save or a second signal.
 func (r *run) stopNodes() error {
 	nodes := map[string]*stoppingNode{}
 	for _, p := range (Info{Processes: r.processes}).Role(RoleNode) {
@@ -156,41 +156,53 @@ func (r *run) signalForNodes(waited time.Duration) os.Signal {
 	return stopsignal.Stop
 }
 
-// lastAwaited returns what a node's log has last said that its stop waits for, if that is near the log's end.
-func lastAwaited(log string) (why string) {
-	for line := range strings.Lines(tail(log)) {
-		var said struct{ Msg, Why, API string }
-		if json.Unmarshal([]byte(line), &said) == nil && strings.HasPrefix(said.Msg, stopsignal.Waits) {
-			why = fmt.Sprintf("%s (the node listens at %s)", said.Why, said.API)
+// readLog notes what the node has said of its stop since a time, as far as that is near its log's end.
+func (n *stoppingNode) readLog(since time.Time) {
+	for line := range strings.Lines(tail(n.Log())) {
+		var said struct {
+			Time          time.Time
+			Msg, Why, API string
+		}
+		switch {
+		case json.Unmarshal([]byte(line), &said) != nil || said.Time.Before(since):
+		case strings.HasPrefix(said.Msg, stopsignal.Waits):
+			n.awaits = fmt.Sprintf("%s (the node listens at %s)", said.Why, said.API)
+			n.allSaved = false
+		case said.Msg == stopsignal.AllSaved:
+			n.allSaved = true
 		}
 	}
-	return why
 }
 
 // lookAt says what a node waits for, and kills one that is not worth waiting for.
 func (r *run) lookAt(n *stoppingNode, look int, waited time.Duration) {
-	awaits := cmp.Or(lastAwaited(n.Log()), n.awaits)
+	awaited := n.awaits
+	n.readLog(time.Now().Add(-waited))
 	why := r.whyHopeless(n.Process)
 	n.hopeless++
 	if why == nil {
 		n.hopeless = 0
 	}
+	// An operator may yet mend a link, or mount a member's right disk. The node's lease stands still while the registry has no quorum.
+	mayGiveUp := n.allSaved || r.Disposable || r.signalForNodes(waited) == stopsignal.GiveUp
 	switch {
-	case n.hopeless >= patientLooks:
+	case n.hopeless >= patientLooks && mayGiveUp:
 		n.err = fmt.Errorf("%s could not save, because %w", n.Name, why)
 	case r.Disposable && waited > nodeStopTimeout:
 		n.err = fmt.Errorf("%s did not stop within %s", n.Name, nodeStopTimeout)
-	case look%patientLooks == 0 || awaits != n.awaits:
-		n.awaits = awaits
+	case n.hopeless >= patientLooks && look%patientLooks == 0:
+		r.Log.Warn("a node cannot save its actors: mend the cause, or press Ctrl-C again to give them up",
+			"process", n.Name, "cause", why, "why", n.awaits, "log", n.Log())
+	case look%patientLooks == 0 || awaited != n.awaits:
 		r.Log.Warn("waiting for a node to save its actors: reboot or delete one that is stuck, or press Ctrl-C again to give it up",
-			"process", n.Name, "why", awaits, "pid", n.livePID(), "log", n.Log())
+			"process", n.Name, "why", n.awaits, "pid", n.livePID(), "log", n.Log())
 	}
 	if n.err != nil {
 		n.err = errors.Join(fmt.Errorf("%w, so its actors will resume from their last checkpoints: see %s", n.err, n.Log()), r.kill(n.Process))
 	}
 }
 
-// whyHopeless says why the registry will commit nothing more of a node's, although all has been done for it. Otherwise it returns nil.
+// whyHopeless says why the registry commits nothing of a node's, although all has been done for it. Otherwise it returns nil.
 func (r *run) whyHopeless(node Process) error {
 	members := Info{Processes: r.processes}.Role(RoleRegistry)
 	stranded, cutOff := 0, 0

@@ -2,13 +2,17 @@ package localcluster
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/support/stopsignal"
 )
 
 func TestAStopKillsANodeOnlyOnceTheRegistryHasLostItsQuorumForGood(t *testing.T) {
@@ -17,8 +21,10 @@ func TestAStopKillsANodeOnlyOnceTheRegistryHasLostItsQuorumForGood(t *testing.T)
 	c, err := node.start()
 	must(t, err)
 	defer c.Kill()
+	secondSignal := make(chan struct{})
+	close(secondSignal)
 	r := &run{
-		Config:    Config{Log: slog.New(slog.DiscardHandler), Stranded: func(dir string) bool { return stranded[dir] }},
+		Config:    Config{Log: slog.New(slog.DiscardHandler), GiveUp: secondSignal, Stranded: func(dir string) bool { return stranded[dir] }},
 		processes: []Process{node, {Role: RoleRegistry, Dir: "1"}, {Role: RoleRegistry, Dir: "2"}, {Role: RoleRegistry, Dir: "3"}},
 		children:  map[string]*child{node.Name: c},
 	}
@@ -29,6 +35,37 @@ func TestAStopKillsANodeOnlyOnceTheRegistryHasLostItsQuorumForGood(t *testing.T)
 		must(t, n.err)
 	}
 	r.lookAt(n, 100, 0)
+	if !errors.Is(n.err, ErrNoQuorum) || !c.hasExited() {
+		t.Errorf("the stop's error is %v, and the node has exited: %v", n.err, c.hasExited())
+	}
+}
+
+func TestWithNoSecondSignalAStopKillsOnlyANodeThatHasSavedAll(t *testing.T) {
+	node := Process{Name: "node-1", Role: RoleNode, Dir: t.TempDir(), Argv: []string{"sleep", "3600"}}
+	c, err := node.start()
+	must(t, err)
+	defer c.Kill()
+	r := &run{
+		Config:    Config{Log: slog.New(slog.DiscardHandler), Stranded: func(string) bool { return true }},
+		processes: []Process{node, {Role: RoleRegistry}},
+		children:  map[string]*child{node.Name: c},
+	}
+	n := &stoppingNode{Process: node}
+	lookAfter := func(at time.Time, said ...string) {
+		var log []byte
+		for _, msg := range said {
+			log = fmt.Appendf(log, "{\"time\": %q, \"msg\": %q}\n", at.Format(time.RFC3339), msg)
+		}
+		must(t, os.WriteFile(node.Log(), log, 0o600))
+		for look := range 2 * patientLooks {
+			r.lookAt(n, look, time.Hour)
+		}
+	}
+	lookAfter(time.Now().Add(-2*time.Hour), stopsignal.AllSaved) // That was in an earlier stop.
+	must(t, n.err)
+	lookAfter(time.Now(), stopsignal.AllSaved, stopsignal.Waits)
+	must(t, n.err)
+	lookAfter(time.Now(), stopsignal.Waits, stopsignal.AllSaved)
 	if !errors.Is(n.err, ErrNoQuorum) || !c.hasExited() {
 		t.Errorf("the stop's error is %v, and the node has exited: %v", n.err, c.hasExited())
 	}

@@ -20,6 +20,9 @@ const (
 // Waits begins the line in which a node's log names the actors that keep it from stopping.
 const Waits = "the stop waits for actors"
 
+// AllSaved is the line in which it says that none does.
+const AllSaved = "the stop has no unsaved work left"
+
 const (
 	// echoWithin is how soon the same signal must come again to count as the first one.
 	// sudo and timeout pass on a signal that the process group has had too, which takes them about a millisecond.
