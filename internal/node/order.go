@@ -62,10 +62,12 @@ func (n *Node) arrivalOf(attempt *peer.Attempt, now time.Time) time.Time {
 
 // yieldsAfterDelay reports whether the first request, whose turn has come, waits for those that the same fault may have held up
 // at other routers. After a failover or a stall they all come at about the same time, and in any order.
+// A request that is late only because it had to queue, or was turned back, waits for nothing.
 func (a *localActor) yieldsAfterDelay(v view) bool {
 	req := v.head
 	late := req.queued.Sub(req.slot.Arrived)
-	if !req.Ordered || req.MayBePassed || late <= mailbox.OrderGap {
+	nodeStalled := late-req.Age > mailbox.StallAfter+req.Transfer
+	if !req.Ordered || req.MayBePassed || late <= mailbox.OrderGap || !req.Hindered && !nodeStalled {
 		return false
 	}
 	o := &a.inc.order

@@ -36,7 +36,9 @@ type readings struct {
 func (rr *routedRequest) readRecord(ctx context.Context) (actor.Record, error) {
 	r := rr.router
 	if !rr.readings.showSleeper(r.readingLasts) {
+		began := time.Now()
 		rec, err := r.Lookup(ctx, rr.ID)
+		rr.noteIfStalled(began)
 		rr.readings = readings{latest: reading{rec, err, time.Now()}}
 	}
 	rr.readings.stands = false

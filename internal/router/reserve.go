@@ -9,7 +9,7 @@ import (
 
 // Only a call may follow another request into a mailbox, and only if that is a call too. Any other kind may have to be made again
 // after it has had its turn, which must not be after a later request. So that other routers' requests do not pass one that is
-// kept back for this reason, it reserves its place. See mailbox.Reservation.
+// kept back for this reason, it reserves its place. So does one with a large body. See mailbox.Reservation.
 
 // reservation is a request's place in a mailbox that it has yet to be sent to. The zero value is none.
 type reservation struct {
@@ -27,13 +27,14 @@ func (rr *routedRequest) reserve(ctx context.Context, at *route) {
 	ctx, cancel := context.WithCancel(ctx)
 	rr.reservation = reservation{at.to, cancel}
 	message := &peer.Attempt{
-		Kind:    peer.Reserve,
-		Record:  at.rec,
-		Router:  r.cfg.Self.Boot,
-		Counter: rr.place.Counter,
-		Age:     time.Since(rr.complete),
-		Sent:    uptime(),
-		Wait:    time.Until(rr.deadline),
+		Kind:     peer.Reserve,
+		Record:   at.rec,
+		Router:   r.cfg.Self.Boot,
+		Counter:  rr.place.Counter,
+		Age:      time.Since(rr.complete),
+		Sent:     uptime(),
+		Wait:     time.Until(rr.deadline),
+		Transfer: rr.transfer(),
 	}
 	go func() {
 		_ = r.cfg.Reach(at.to.Node).Serve(ctx, message, func(peer.Event) error { return nil }) // The request needs no reservation to run.
