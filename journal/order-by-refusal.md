@@ -36,7 +36,7 @@ These were found by reading, and have tests. Their gains were not measured one b
 - **It ordered a request by its first byte.** A slow upload to a shared actor would have been refused every time. It is now the last byte, as at one router.
 - **It ignored any time in the future.** So a move to a node whose clock was a second behind forgot the order altogether. A new incarnation now lowers such times to its own start, and drops them only beyond a minute. Within an incarnation they follow the monotonic clock.
 - **A stalled node took its requests for new,** since an attempt carries only its age when it was sent. The router's wall clock would mend that, but a router that was behind would be locked out. So the node compares monotonic clocks with that router's promptest message (`mailbox.Transit`).
-- **After a failover, the routers' requests race,** and the losers would be refused. A request that reaches the node over 100 ms old now waits until 250 ms after that, if its actor is shared or it is a second old. The wake runs meanwhile.
+- **After a failover, the routers' requests race,** and the losers would be refused. A request that reaches the node over 100 ms old now waits until 250 ms after that, if its actor is shared or it is a second old. The wake runs meanwhile. [Only a fault starts that wait now](order-and-stops-review.md).
 
 With all of these, one more run gave the same counts for the first three cases, and the six clients had 0 of 1,221 requests refused with no fault, and 0 of 836 with drops and drains. The machine was crowded.
 
