@@ -59,4 +59,4 @@ The script still said that nobody was accused: the verdict ends the accuser's wa
 | `judge.py`, `holders.py`, `checker/order.go` | Order across routers, 4 s of sparing and a stall of 3.5 s are stricter. The 6 s for an unsaved actor follow from KD-52, and a saved one keeps 3.5 s. Cuts last 7 s for 6, so that they outlast that limit. |
 | Five scripts' cleanups | They add the second signal after every check. |
 | `replica/pings_test.go` | A helper was drawn out. The limit is the same. |
-
+| The fleet's tests, KB-26's among them | **Eased, and made strict again.** Their members, store servers and writer had been given a niceness of -10. With `-nice 0` all processes are equal, as before. |
