@@ -128,6 +128,7 @@ func (s *Session) takeReads() []*pb.RequestOp {
 func (s *Session) takeTxn(reads *pb.TxnResponse, isFirst bool) *pb.TxnRequest {
 	key := nodeKey(s.node.Holder)
 	boots := bootsOf(s.node.Node)
+	beats := prefixed(heartbeat.Prefix + boots.from)
 	joined := joinedPrefix + s.node.Node
 	rejoined := rejoinedPrefix + s.node.Node
 	guard := rejoined
@@ -141,9 +142,11 @@ func (s *Session) takeTxn(reads *pb.TxnResponse, isFirst bool) *pb.TxnRequest {
 			put(guard, nil),
 			put(key, encodeJSON(s.node)),
 			heartbeat.Beat(key, s.ttl),
-			// These delete the keys of the node's other boots.
+			// These delete the keys of the node's other boots. A heartbeat that stayed would keep their unsaved actors: see Steps.Reap.
 			delSpan(span{boots.from, key}),
 			delSpan(boots.beyond(key)),
+			delSpan(span{beats.from, heartbeat.Prefix + key}),
+			delSpan(beats.beyond(heartbeat.Prefix+key)),
 		),
 	}
 }

@@ -14,6 +14,7 @@ Promise 346 has a node that stalls lose its actors after half of its lease. At t
 
 We first wrote that none was possible while promise 346 stood. But that promise need not treat all actors alike: to take a saved one early loses nothing.
 An accusation now deletes the node's key, and leaves its heartbeat to run out. While that lasts, `Steps.Reap` takes only the actors that have nothing unsaved, by the record and the sealed log. A process that dies still loses all at once.
+At first a node's next start left the last boot's heartbeat too, so a lone node that was killed held its unsaved actors for a whole lease. A start now deletes it.
 
 To give no early verdict at all would have been simpler, and would have doubled the wait of the saved actors too.
 
