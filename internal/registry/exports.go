@@ -2,9 +2,11 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
@@ -29,6 +31,8 @@ type Export struct {
 	Until     time.Time
 	// Timers has those that the checkpoint remembers.
 	Timers []actor.Timer `json:",omitempty"`
+
+	began int64 // began is the revision of the step that pinned the checkpoint. Get sets it.
 }
 
 // Exports has the calls for the exports that are under way.
@@ -58,12 +62,20 @@ func (es Exports) Get(ctx context.Context, name actor.UID) (Export, error) {
 	if one(resp, 0) == nil {
 		return Export{}, actor.Errorf(actor.NotFound, "the export's checkpoint is not kept")
 	}
-	return decodeJSON[Export](one(resp, 0))
+	e, err := decodeJSON[Export](one(resp, 0))
+	e.began = one(resp, 0).CreateRevision
+	return e, err
 }
 
 // Undone returns the ids of the requests before an export that a crash has undone, and that no checkpoint holds yet.
 func (es Exports) Undone(ctx context.Context, e Export) ([]actor.Entry, error) {
-	resp, err := es.r.read(ctx, getSpan(span{entriesOf(e.Actor).from, entryKey(e.Actor, e.Seq+1)}))
+	ids := span{entriesOf(e.Actor).from, entryKey(e.Actor, e.Seq+1)}
+	then := getSpan(ids)
+	then.GetRequestRange().Revision = e.began // A later commit moves them to its own checkpoint.
+	resp, err := es.r.run(ctx, then)
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		resp, err = es.r.read(ctx, getSpan(ids))
+	}
 	if err != nil {
 		return nil, err
 	}
