@@ -30,10 +30,11 @@ It did so after a restore, a growth, a rebuild and a change of the secret, and w
 Its build had one line more, which showed that the check ran each time, but for format 3, whose headers lack the revision. After a stop in order the check never ran.
 It read that every key which lasts today lasted in each release. To make a fleeting key last would break that, and could refuse an upgrade. No large registry was tried.
 
-## The second fix, which replaced the first
+## The second fix, which mostly replaced the first
 
 The mark now has the random id of its segment's claim. A snapshot waits until the mark has passed its end, and notes that id. All marks from then until the next segment name the same one, so the check compares two strings and reads no key.
 
 - Writing the test showed a second hole in the first fix. A history that differs only by a deletion leaves no key to compare, so it passed at any size: `TestCheckRefusesAStoreWhoseOtherHistoryLacksADeletion`.
 - Our first idea was to read the mark at the snapshot's start, with no wait. A segment that is on its way then is logged later and pruned, and a sound store would be refused.
-- The wait ends after 2 s, since a full store may need the snapshot first. Such a snapshot names no segment, and passes. Nor does a term's first snapshot or one from before format 9, but a segment follows each of those.
+- The wait ends after 2 s, since a full store may need the snapshot first. Such a snapshot names no segment. Nor does a term's first snapshot or one from before format 9.
+- We first let those pass, since a segment follows each. But the check of another history looks past that segment, and so passed what the first fix had refused. For those snapshots it compares keys again: `TestCheckRefusesAStoreWhoseOtherHistoryEndsInAFirstSnapshot`.

@@ -323,16 +323,26 @@ func TestANodeThatLostTouchWaitsUntilItCanCheck(t *testing.T) {
 
 // A registry and its store were copied together, and both pairs have gone on, and have then been idle.
 func TestCheckRefusesAStoreWhoseOtherHistoryHasBeenPruned(t *testing.T) {
-	checkOtherHistory(t, func(r *rig, name string, changes int) {
-		for i := range changes {
-			r.change(fmt.Sprint(name, i))
-		}
-	})
+	checkOtherHistory(t, (*Writer).writeSnapshot, changeKeys)
+}
+
+// A term's first snapshot names no segment, and nor does one from before format 9.
+func TestCheckRefusesAStoreWhoseOtherHistoryEndsInAFirstSnapshot(t *testing.T) {
+	writeFirst := func(w *Writer, ctx context.Context) (snapshot, error) {
+		return w.writeSnapshotIf(ctx, w.newOutput(), w.checkClustersTenure)
+	}
+	checkOtherHistory(t, writeFirst, changeKeys)
+}
+
+func changeKeys(r *rig, name string, changes int) {
+	for i := range changes {
+		r.change(fmt.Sprint(name, i))
+	}
 }
 
 // No key of the registry shows its own history, so no comparison of keys could tell, however many it read.
 func TestCheckRefusesAStoreWhoseOtherHistoryLacksADeletion(t *testing.T) {
-	checkOtherHistory(t, func(r *rig, name string, _ int) {
+	checkOtherHistory(t, (*Writer).writeSnapshot, func(r *rig, name string, _ int) {
 		if name == "first" {
 			return
 		}
@@ -341,7 +351,7 @@ func TestCheckRefusesAStoreWhoseOtherHistoryLacksADeletion(t *testing.T) {
 	})
 }
 
-func checkOtherHistory(t *testing.T, change func(r *rig, name string, changes int)) {
+func checkOtherHistory(t *testing.T, write func(*Writer, context.Context) (snapshot, error), change func(r *rig, name string, changes int)) {
 	r := newRig(t)
 	r.fill(1)
 	first, second := r.Catalog, r.copyStore()
@@ -354,7 +364,7 @@ func checkOtherHistory(t *testing.T, change func(r *rig, name string, changes in
 			_, err := r.reg.Catalog().ClaimNumber(r.ctx)
 			Must(t, err)
 		}
-		s, err := n.writeSnapshot(r.ctx)
+		s, err := write(n.Writer, r.ctx)
 		Must(t, err)
 		Must(t, r.prune(r.ctx, s))
 		r.markPasses()
