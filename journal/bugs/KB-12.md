@@ -18,6 +18,7 @@ Its frames have tags, but only an index says where they end, and repair has none
 
 No index is needed. A frame's nonce is its offset, so repair tries each possible end until the frame opens, and goes on from there. The next frame's codec is not encrypted and is 0 or 1, which leaves one end in 128 to try.
 Repair now overwrites a damaged copy of such a pack only if every frame of its own bytes opens, and no copy is longer, since a forger could cut frames off. The damaged copy then has nothing true that they lack. Otherwise it stays where it is.
+A damaged copy's length also comes from its server's index. Without that, one that could not be read at all counted as empty, and two short copies replaced it.
 
 | other way | why it lost |
 |---|---|

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -290,11 +291,25 @@ func (j *job) lookForTag(ctx context.Context, server *replica.Server, data []byt
 	var err error
 	if isBadCopy(verdict) {
 		data, err = j.readDamaged(ctx, j.pace, server, j.place.Volume, j.place.Key)
+		j.noteLength(ctx, server)
 	}
 	j.longest = max(j.longest, len(data))
 	if pack.HasTaggedFormat(data) || err != nil && !needsNewCopy(err) {
 		j.mayHaveTag = true
 	}
+}
+
+// noteLength takes a damaged copy's size from its server's index, since some or all of its bytes may be unreadable for now.
+func (j *job) noteLength(ctx context.Context, server *replica.Server) {
+	var length int
+	err := server.Do(ctx, func(ctx context.Context) (err error) {
+		length, err = server.Length(ctx, j.id)
+		return err
+	})
+	if err != nil && !isVerdict(err) {
+		length = math.MaxInt // A later job asks again.
+	}
+	j.longest = max(j.longest, length)
 }
 
 // noteProof records that the job has met its first authentic copy. So those that it has taken for good until now are forged.

@@ -51,13 +51,27 @@ func TestTwoCopiesOfAPackWithNoTagThatAreCutShortDisplaceNoRottenWholeOne(t *tes
 	p, _ := newOneSpare(t)
 	p.authentic = func([]byte) bool { return false }
 	p.trueFrames = func([]byte) bool { return true }
+	for _, at := range []int{storetest.AtData, storetest.AtLength} { // Rot in its length leaves none of a copy's bytes to be read.
+		p.id = storetest.NewID()
+		file := p.staying[0].File(seaweed.PlaceOf(p.id).Volume, ".dat")
+		p.putVersion(3999, p.staying[1:]...)
+		p.putVersion(4000, p.staying[0])
+		storetest.Rot(t, file, p.id, at)
+		p.repair(func(int) {})
+		storetest.Rot(t, file, p.id, at) // The disk recovers.
+		p.mustHaveVersion(4000, p.staying[0])
+	}
+}
+
+func TestACopyWithNoTagThatCannotBeReadIsMendedByOneThatIsAsLong(t *testing.T) {
+	p, _ := newOneSpare(t)
+	p.authentic = func([]byte) bool { return false }
+	p.trueFrames = ofSize(4000)
 	p.id = storetest.NewID()
-	p.putVersion(2000, p.staying[1:]...)
-	p.putVersion(4000, p.staying[0])
-	p.rot(p.staying[0])
+	p.putVersion(4000, p.staying...)
+	storetest.Rot(t, p.staying[0].File(seaweed.PlaceOf(p.id).Volume, ".dat"), p.id, storetest.AtLength)
 	p.repair(func(int) {})
-	p.rot(p.staying[0]) // The disk recovers.
-	p.mustHaveVersion(4000, p.staying[0])
+	p.mustHaveVersion(4000, p.staying...)
 }
 
 // A template's pack has no nonce, and its forgery may claim to be of a format that had no tags.

@@ -61,6 +61,7 @@ const (
 	AtCookie = -20
 	AtKey    = -12
 	AtSize   = -6
+	AtLength = -4
 	AtData   = 100
 )
 
