@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -75,10 +76,13 @@ func TestADrillsBackupsDisplaceNoneOfTheOriginals(t *testing.T) {
 	backUp(s)
 	drill := s.restore(dest, 1)
 	time.Sleep(time.Second) // Names count seconds.
+	backUp(drill)
+	s.refuses("choose with --backup", inDest("restore", "--dir", rig.TempDir(t))...)
+	s.torpor("backup", "release", "--dir", drill.Dir()) // From here on, only the original's later backup shows that it is a drill.
 	backUp(s)
 	backUp(drill)
 	backUp(drill)
-	all := list()
+	all := slices.Delete(list(), 1, 2)
 
 	s.torpor(inDest("prune", "--keep", "1")...)
 	rig.Equal(t, "the backups that a prune keeps", fmt.Sprint(list()), fmt.Sprint([]backup.Summary{all[1], all[3]}))

@@ -58,6 +58,8 @@ type Summary struct {
 
 	// Restore names the latest restore that the cluster had come from, if any.
 	Restore string `json:"restore,omitempty"`
+	// Held is set if that restore had not been released, as a drill never is.
+	Held bool `json:"held,omitempty"`
 
 	// These say which registry it has, at which revision, and in which pages.
 	Cluster    string   `json:"cluster"`
@@ -162,8 +164,8 @@ func (d Destination) Find(ctx context.Context, name string) (Summary, error) {
 	return Summary{}, fmt.Errorf("there is no backup %q: see `torpor backup list`", name)
 }
 
-// FindToRestore is Find, but it does not choose a backup that seems to be a drill's: one of a restored cluster,
-// if an older cluster has been backed up since that restore.
+// FindToRestore is Find, but it does not choose a backup that seems to be a drill's: one of a restored cluster that
+// had not been released, or beside which an older cluster has been backed up.
 func (d Destination) FindToRestore(ctx context.Context, name string) (Summary, error) {
 	s, err := d.Find(ctx, name)
 	if err != nil || name != "" {
@@ -171,8 +173,8 @@ func (d Destination) FindToRestore(ctx context.Context, name string) (Summary, e
 	}
 	all, _ := d.List(ctx) // A summary that cannot be read must not stop the restore of another backup.
 	for _, other := range slices.Backward(all) {
-		if other.Restore < s.Restore && other.Name > s.Restore {
-			return s, fmt.Errorf("the newest backup, %s, is of a restored copy that ran beside the cluster of backup %s: choose with --backup",
+		if other.Restore < s.Restore && (s.Held || other.Name > s.Restore) {
+			return s, fmt.Errorf("the newest backup, %s, is of a restored copy that may be a drill of the cluster of backup %s: choose with --backup",
 				s.Name, other.Name)
 		}
 	}

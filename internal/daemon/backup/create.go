@@ -177,6 +177,7 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 		return err
 	}
 	s.Restore = restored.Name
+	s.Held = restored.Held
 	const tries = 5 // A try fails if the catalog gets a new snapshot meanwhile.
 	for try := 1; ; try++ {
 		number, err := d.takeNumber(ctx, s.Began)
