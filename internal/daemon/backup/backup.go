@@ -174,7 +174,7 @@ func (d Destination) FindToRestore(ctx context.Context, name string) (Summary, e
 	all, _ := d.List(ctx) // A summary that cannot be read must not stop the restore of another backup.
 	for _, other := range slices.Backward(all) {
 		if other.Restore < s.Restore && (s.Held || other.Name > s.Restore) {
-			return s, fmt.Errorf("the newest backup, %s, is of a restored copy that may be a drill of the cluster of backup %s: choose with --backup",
+			return s, fmt.Errorf("the newest backup, %s, may be that of a drill of the cluster of backup %s: choose with --backup",
 				s.Name, other.Name)
 		}
 	}

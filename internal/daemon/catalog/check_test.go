@@ -351,7 +351,9 @@ func TestCheckRefusesAStoreWhoseOtherHistoryLacksADeletion(t *testing.T) {
 	})
 }
 
-func checkOtherHistory(t *testing.T, write func(*Writer, context.Context) (snapshot, error), change func(r *rig, name string, changes int)) {
+func checkOtherHistory(
+	t *testing.T, write func(*Writer, context.Context) (snapshot, error), change func(r *rig, name string, changes int),
+) {
 	r := newRig(t)
 	r.fill(1)
 	first, second := r.Catalog, r.copyStore()
