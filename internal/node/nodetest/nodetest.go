@@ -26,6 +26,8 @@ type Runtime struct {
 	Serve func(*Instance, http.ResponseWriter, *http.Request)
 	// Full makes saves fail.
 	Full atomic.Bool
+	// FailedSaves counts those.
+	FailedSaves atomic.Int64
 	// Refuses makes cuts fail, but those of a halted guest.
 	Refuses atomic.Bool
 	// Stall holds saves up for as long as it is locked.
@@ -319,6 +321,7 @@ func (c cut) Save(ctx context.Context, fence actor.Fence, _ actor.PackID) (actor
 	c.in.rt.Stall.RLock()
 	defer c.in.rt.Stall.RUnlock()
 	if c.in.rt.Full.Load() {
+		c.in.rt.FailedSaves.Add(1)
 		return actor.Root{}, nil, &actor.StoreError{Cause: actor.StoreFull, Err: errors.New("the disk is full")}
 	}
 	root := actor.Root{Pack: actor.PackID{Owner: c.in.uid, Fence: fence, N: uint32(c.in.rt.stored.Add(1))}}
