@@ -297,3 +297,24 @@ func TestASecondRunInOneFolderIsRefused(t *testing.T) {
 		t.Errorf("got %v, want a refusal that names the other run", err)
 	}
 }
+
+// A test without a row runs alone and pays for its own set-up. The table once lacked a fifth of them, and nobody noticed.
+func TestTheTableHasNearlyEveryTest(t *testing.T) {
+	t.Parallel()
+	known, err := readTable(filepath.Join(rig.Root, tablePath))
+	rig.Check(t, err)
+	packages, err := listPackages(t.Context(), []string{module + "/..."})
+	rig.Check(t, err)
+	all, missing := 0, 0
+	for _, p := range packages {
+		for _, name := range p.tests {
+			all++
+			if _, ok := known[p.dir+" "+name]; !ok {
+				missing++
+			}
+		}
+	}
+	if missing > all*5/100 {
+		t.Errorf("%s lacks %d of %d tests, which is over 5%%: run make test TESTS=-record, or that with their packages", tablePath, missing, all)
+	}
+}
