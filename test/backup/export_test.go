@@ -68,7 +68,7 @@ func TestAnActorMovesToAnotherClusterWithItsMemory(t *testing.T) {
 
 func TestAnImportKeepsSpentIDsAndAnswers(t *testing.T) {
 	t.Parallel()
-	s := start(t, "", 1, "--checkpoint-every", "1h", "--lease", "10s")
+	s := start(t, "", 1, "--checkpoint-every", "1h")
 	id := s.actor("spender", "a")
 	s.torpor("actor", "pause", id)
 	first := s.call(id, "b", "Torpor-Durable: true")
