@@ -3,7 +3,7 @@
 2027-01-10. Status: a record.
 
 A tester who wrote none of it read [order by refusal](order-by-refusal.md), [the second signal](second-signal.md) and [partial cuts](partial-cuts.md), and tried them on three real nodes.
-With no fault at all, large requests were refused as passed, and late ones were held. `torpor up` could still give up work by itself. All three are mended.
+With no fault at all, large requests were refused as passed, and late ones were held. `torpor up` could still give up work by itself. A short stall could break the order. All are mended.
 
     go test ./internal/router -run 'LargeOne|LateRequest'
 
@@ -26,6 +26,13 @@ That is the price of order: the small client got 28 answers in the last scene, w
 We had guessed that one client which uses routers in turn would suffer most. It is seldom 100 ms late unless nodes are busy.
 
 A plain Go client now sends a passed request again. The command line did so already, since it uses `Retrying`. The checkers' clients use neither, so they still see each refusal.
+
+## Faults with several routers
+
+Eight requests went to the routers in turn, 200 ms apart, while the actor's node was killed or frozen. After two kills and a freeze past the lease, all 24 were answered in order.
+
+**After a freeze of 1.6 s they ran as 0, 3, 2, 5, 1, and three were refused.** It happened whenever a router had sent that node nothing before, as after either's start: its first message had no other to be compared with.
+That one now goes by the two wall clocks, which the promise allows for. A router whose clock is behind seems late for a second, and is then forgiven.
 
 ## Stops
 

@@ -42,4 +42,4 @@ With all of these, one more run gave the same counts for the first three cases, 
 
 ## What is left
 
-A router's first message to a node has nothing to be compared with. The simulator and the models have no clocks of routers, and do not have this rule.
+A router's first message to a node has nothing to be compared with, so it [now goes by the wall clock](order-and-stops-review.md). The simulator and the models have no clocks of routers, and do not have this rule.

@@ -33,6 +33,7 @@ func (rr *routedRequest) reserve(ctx context.Context, at *route) {
 		Counter:  rr.place.Counter,
 		Age:      time.Since(rr.complete),
 		Sent:     uptime(),
+		SentAt:   time.Now().UnixMilli(),
 		Wait:     time.Until(rr.deadline),
 		Transfer: rr.transfer(),
 	}

@@ -12,7 +12,7 @@ const (
 )
 
 // Transit finds out how much longer than usual one router's messages have been on their way, as when their node has stalled.
-// It compares the router's monotonic clock with the node's, so no wall clock matters. The zero value is ready.
+// It compares the router's monotonic clock with the node's, so a wrong wall clock does no lasting harm. The zero value is ready.
 type Transit struct {
 	// zero is when the router's clock read zero, by its promptest message. seen is when its last message came.
 	zero, seen time.Time
@@ -22,12 +22,15 @@ type Transit struct {
 }
 
 // Delay notes a message that was sent when its router's clock read sent, and returns by how much it is late.
-func (t *Transit) Delay(sent time.Duration, now time.Time) time.Duration {
+// The first has no other to be compared with, so it goes by sentAt, which is from the router's wall clock.
+func (t *Transit) Delay(sent time.Duration, sentAt, now time.Time) time.Duration {
 	zero := now.Add(-sent)
-	if !t.seen.IsZero() {
+	if t.seen.IsZero() {
+		t.zero = zero.Add(-now.Sub(sentAt))
+	} else {
 		t.zero = t.zero.Add(now.Sub(t.seen) / driftParts)
 	}
-	if t.seen.IsZero() || zero.Before(t.zero) {
+	if zero.Before(t.zero) {
 		t.zero = zero
 	}
 	t.seen = now
