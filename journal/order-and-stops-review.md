@@ -32,12 +32,13 @@ A plain Go client now sends a passed request again. The command line did so alre
 Eight requests went to the routers in turn, 200 ms apart, while the actor's node was killed or frozen. After two kills and a freeze past the lease, all 24 were answered in order.
 
 **After a freeze of 1.6 s they ran as 0, 3, 2, 5, 1, and three were refused.** It happened whenever a router had sent that node nothing before, as after either's start: its first message had no other to be compared with.
-That one now goes by the two wall clocks, which the promise allows for. A router whose clock is behind seems late for a second, and is then forgiven.
+That one now goes by the two wall clocks, which the promise allows for. A router whose clock is behind seems late for a second, and is then forgiven. Two such freezes then gave 16 answers in order.
 
 ## Stops
 
 `torpor up` killed a node after 20 s without the registry, on the argument that its work was lost anyway. That is untrue if the lease is longer, or if the members are cut off from each other too, since a lease stands still without a quorum.
-It now needs a second signal, or the node's own word that nothing is unsaved. This was found by reading, and is tested without a cluster.
+It now needs a second signal, or the node's own word that nothing is unsaved.
+With all members cut off for the first 45 s of a stop, the stop ended 3 s after the cut did, and the actor had lost nothing.
 
 Each of three nodes had a guest with unsaved work. No stop rolled anything back.
 
@@ -53,9 +54,11 @@ Each of three nodes had a guest with unsaved work. No stop rolled anything back.
 
 The build ignored the machine's load and earlier late pulses, or no node would have been accused. A node was frozen for 4.2 s of its 5 s lease.
 Its saved actor answered elsewhere after 2.8 s. Its unsaved one answered after 4.5 s, with its work and no rollback.
-The script still said that nobody was accused: the verdict ends the accuser's watch, which cancelled its call, so it logged nothing. The call now outlives the watch.
+The script still said that nobody was accused: the verdict ends the accuser's watch, which cancelled its call, so it logged nothing. The call now outlives the watch, and the script passed in its one run since.
 
 ## The changed tests
+
+Thirteen fixes of order, stops, KD-52, CHC-5, a short machine and cuts were taken out one at a time, and a test failed for each. In two, the first try took out only one of two guards.
 
 | test | verdict |
 |---|---|
