@@ -58,7 +58,7 @@ The script still said that nobody was accused: the verdict ends the accuser's wa
 
 ## The changed tests
 
-Thirteen fixes of order, stops, KD-52, CHC-5, a short machine and cuts were taken out one at a time, and a test failed for each. In two, the first try took out only one of two guards.
+Thirteen fixes of order, stops, KD-52, CHC-5, a short machine and cuts were taken out one at a time, and a test failed for each. In two, the first try took out only a part of the fix, and the test passed.
 
 | test | verdict |
 |---|---|
