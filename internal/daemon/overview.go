@@ -51,7 +51,8 @@ func (d *daemon) startOverview(dialer *peer.Dialer) {
 
 // examineForOverview examines the registry and the store, and finds the missing nodes.
 // It goes by this node's own list of servers, since the registry may be down.
-func (d *daemon) examineForOverview(ctx context.Context) []actor.Member {
+func (d *daemon) examineForOverview(ctx context.Context) ([]actor.Member, []actor.StoreServer) {
+	var servers []actor.StoreServer
 	var stores []actor.Member
 	var examining sync.WaitGroup
 	examining.Go(func() {
@@ -59,7 +60,8 @@ func (d *daemon) examineForOverview(ctx context.Context) []actor.Member {
 		case *store.Folder:
 			stores = []actor.Member{d.examineFolder(st)}
 		case *replica.Store:
-			stores, _ = d.examineServers(ctx, st.Servers().Entries())
+			servers = st.Servers().Entries()
+			stores, _ = d.examineServers(ctx, servers)
 		}
 	})
 	members, err := d.registry.Members(ctx)
@@ -72,7 +74,7 @@ func (d *daemon) examineForOverview(ctx context.Context) []actor.Member {
 		missing = []actor.Member{{Role: "node", Name: d.Name, State: "serving", Problem: problem}}
 	}
 	examining.Wait()
-	return slices.Concat(members, stores, missing)
+	return slices.Concat(members, stores, missing), servers
 }
 
 // report returns this node's part of the overview.

@@ -33,7 +33,8 @@ type Config struct {
 	// Count is registry.Count.
 	Count func(ctx context.Context, most int64) (n int64, exact bool, err error)
 	// Examine asks every registry member and store server for its state, and adds the nodes that are missing. It may be nil.
-	Examine func(context.Context) []actor.Member
+	// It also returns the servers that it has asked.
+	Examine func(context.Context) ([]actor.Member, []actor.StoreServer)
 }
 
 // Board makes overviews. It is safe for concurrent use. Its callers share what it returns, and must not change it.

@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -27,11 +28,11 @@ type examination struct {
 func (g *gatherer) examine() {
 	ctx, cancel := context.WithTimeout(context.Background(), examineTimeout)
 	defer cancel()
-	members := g.cfg.Examine(ctx)
+	members, servers := g.cfg.Examine(ctx)
 	nextAt := time.Now().Add(max(minExamineInterval, time.Duration(len(members))*examinePerMember))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.examined = examination{outage: outageOf(members), nextAt: nextAt}
+	g.examined = examination{outage: cmp.Or(outageOf(members), outageOfZones(members, servers)), nextAt: nextAt}
 	g.examined.problems = slices.DeleteFunc(members, func(m actor.Member) bool { return m.Problem == "" })
 }
 
@@ -60,6 +61,29 @@ func outageOf(members []actor.Member) string {
 		return "The store cannot be used. " + noSaves
 	}
 	return fmt.Sprintf("%d of %d store servers can be used, and %d are needed. %s", sound["store"], all["store"], needed, noSaves)
+}
+
+// outageOfZones returns nothing unless only one of several zones can take copies. The store then refuses every pack.
+func outageOfZones(members []actor.Member, servers []actor.StoreServer) string {
+	sound := map[string]bool{}
+	for _, m := range members {
+		if m.Role == "store" && m.Problem == "" {
+			sound[m.Name] = true
+		}
+	}
+	zones, usable := map[string]bool{}, map[string]bool{}
+	for _, s := range servers {
+		if !s.Retiring {
+			zones[s.Zone] = true
+		}
+		if sound[s.Name] {
+			usable[s.Zone] = true
+		}
+	}
+	if len(zones) < 2 || len(usable) != 1 || usable[""] { // A machine with no zone is a zone by itself.
+		return ""
+	}
+	return "The store servers that can be used are all in one zone, and two zones are needed. Nothing can be saved."
 }
 
 // withMissingLocked returns the problems that were last found, and adds the nodes that they name to an overview's.

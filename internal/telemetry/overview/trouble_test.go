@@ -19,13 +19,13 @@ func TestDeadProcessesAreShownThoughNobodyLookedWhenTheyDied(t *testing.T) {
 		c := newCluster(t, 1000)
 		lead := c.boards["node-0"]
 		var examinations atomic.Int64
-		lead.cfg.Examine = func(context.Context) []actor.Member {
+		lead.cfg.Examine = func(context.Context) ([]actor.Member, []actor.StoreServer) {
 			examinations.Add(1)
 			members := append(make([]actor.Member, 999), actor.Member{Role: "store", Name: "store-7", State: "down", Problem: "no answer"})
 			if len(c.nodes) < 1000 {
 				members = append(members, actor.Member{Role: "node", Name: "node-999", State: "down", Problem: "no lease"})
 			}
-			return members
+			return members, nil
 		}
 		all := c.nodes
 		c.nodes = all[:998]
@@ -115,6 +115,22 @@ func TestAnOutageIsToldFromASmallFault(t *testing.T) {
 	} {
 		if got := outageOf(c.members); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
 			t.Errorf("%+v gave %q, want %q", c.members, got, c.want)
+		}
+	}
+}
+
+func TestTheLossOfAllZonesButOneIsAnOutage(t *testing.T) {
+	// Each letter is a server's zone, and is a capital if that server is down. A dash is a server with no zone.
+	for layout, want := range map[string]bool{"aaaBBB": true, "aaaBC": true, "aaabBB": false, "aabbCC": false, "aaaA": false, "---B": false} {
+		var members []actor.Member
+		var servers []actor.StoreServer
+		for i, letter := range strings.Split(layout, "") {
+			zone := strings.ToLower(letter)
+			members = append(members, actor.Member{Role: "store", Name: fmt.Sprint(i), Problem: strings.TrimPrefix(letter, zone)})
+			servers = append(servers, actor.StoreServer{Name: fmt.Sprint(i), Zone: strings.Trim(zone, "-")})
+		}
+		if got := outageOfZones(members, servers); (got != "") != want {
+			t.Errorf("%s gave %q", layout, got)
 		}
 	}
 }
