@@ -151,6 +151,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [breaking-the-cold-tier](breaking-the-cold-tier.md): an attempt to break the cold tier.
 - [breaking-upkeep](breaking-upkeep.md): trying to break retirements, checks and timers.
 - [breaking-sleepers](breaking-sleepers.md): trying to break sleepers, quotas and builds.
+- [breaking-guest-fixes](breaking-guest-fixes.md): a second reading of the fixes for listeners, watches, builds and the dashboard.
 - [breaking-format-9](breaking-format-9.md): trying to break the store, backups and catalog of format 9, and a second reading of their tests.
 - [breaking-split-requests](breaking-split-requests.md): trying to break split requests and `in_part`.
 
