@@ -52,6 +52,9 @@ NOT_UNIT_PACKAGES := /(test|cmd)(/|$$)|/internal/(daemon|registry/server|sandbox
 NOT_UNIT_PACKAGES := $(NOT_UNIT_PACKAGES)|/internal/storage/(store|datakey)(/|$$)
 NOT_UNIT_TESTS := TestFolder|TestCopies|TestARuinedPackIsNotSearchedFrameByFrame|TestSpilledPagesLeaveRoomForTheStore
 NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestANamespaceReachesAMachineThatSetsARPIgnore|TestPortsAvoidTheOutgoingOnesOfANewNamespaceToo
+NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestAStoppedClusterKeepsItsReservedPorts|TestANodeThatCannotBeReconnectedIsFoundHopeless
+NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestAPrunePassesOverARottenInode|TestAPackWithARottenInodeIsDamageThatARereadMends
+NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestFullServersKeepTheirGarbageForASaveThatWaitsOnAnotherNode
 # Newer kernels let only root put a filter on a TCP socket.
 NOT_UNIT_TESTS := $(NOT_UNIT_TESTS)|TestAGracefulCloseAnswersAllWhoGotIn|TestAnIsolatedProcessHasNoRouteOut
 # These count bytes over thousands of cycles.
