@@ -1,4 +1,4 @@
-"""Clients for what Torpor guards against with no header to ask for it: a lost sync, lost unread bytes, an old token and a misspelt call.
+"""Clients for what Torpor guards against with no header to ask for it: a lost sync, lost unread bytes, an overtaken request, an old token and a misspelt call.
 
 As those of load.py, they only act and record.
 """
@@ -16,7 +16,8 @@ class Safeguards:
 
     def start(self):
         load = self.load
-        clients = [(self.syncer, "syncing"), (self.late_reader, "reading"), (self.late_listener, "listening"), (self.misspeller, "spared")]
+        clients = [(self.syncer, "syncing"), (self.late_reader, "reading"), (self.late_listener, "listening"), (self.misspeller, "spared"),
+                   (self.committer, "committing-1"), (self.committer, "committing-2"), (self.relayer, "relayed-1"), (self.relayer, "relayed-2")]
         load.each(lambda client: (load.create(client[1]), load.request(client[1], seconds=60)), clients)
         for function, subject in clients:
             load.client(function, subject)
@@ -30,6 +31,29 @@ class Safeguards:
             load.request(subject, {"do": "crash"})
         load.request(subject)
         load.stopping.wait(dice.uniform(2, 5))
+
+    def committer(self, dice, subject):
+        """Has the guest sync and call out before its response, which splits the request. The guest then often crashes, before or after its answer."""
+        load = self.load
+        order = load.job(subject, dice.choice(("commit", "crash")), True, sync=dice.choice(SYNCS))
+        load.call("commit", subject, "POST", "/http/commit", order, key=load.new_id())
+        if order["do"] == "commit" and dice.random() < 0.4 and answered(load.request(subject)):
+            load.request(subject, {"do": "crash"})
+        # A guest that exits from a split checkpoint before any answer is not woken again.
+        while not answered(call := load.request(subject, seconds=0)) and not load.stopping.wait(0.5):
+            if call.get("json", {}).get("needs_reboot"):
+                key = load.new_id()
+                load.insist(lambda: load.act("reboot", subject, key=key))
+        load.get(subject)
+        load.stopping.wait(dice.uniform(2, 5))
+
+    def relayer(self, dice, subject):
+        """Sends requests a little over the bound of order apart, each to any router, behind a slow one, a wake or a move."""
+        load = self.load
+        ahead = dice.choice((lambda: load.request(subject, {"do": "slow", "seconds": 0.8}, seconds=0),
+                             lambda: load.act("pause", subject, "?drop=true"), lambda: load.moved(subject, dice)))
+        load.together([ahead] + [lambda: load.request(subject, seconds=0, wait=20)] * 5, 0.14)
+        load.stopping.wait(dice.uniform(1, 3))
 
     def await_reading(self, subject, order):
         """Keeps the guest awake until it says what it has read. Returns whether it did."""
