@@ -131,6 +131,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [memory-review](memory-review.md): trying to make a guest see a wrong byte, and the two other bugs that this found.
 - [one-machine-cluster](one-machine-cluster.md): how `torpor up` keeps track of its processes and ports.
 - [cgroup2](cgroup2.md): testing on cgroup v2, in an emulated machine.
+- [late-guests](late-guests.md): what is late on a starved cluster, and why.
 - [starved-scenarios](starved-scenarios.md): scenarios on a starved cluster.
 - [test-queue](test-queue.md): one queue for all tests.
 - [test-affected](test-affected.md): choosing the tests that a change reaches.

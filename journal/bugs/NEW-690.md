@@ -31,7 +31,8 @@ We then built DR-11, which gives the guests the servers' weight while the node w
 No weight can close the first test's case. The servers have the most that cgroup v2 allows, so beside N such neighbours the guests get at most one part in N+1.
 
 One more run of the starved `ladder`, on four cores of a busy machine, had nothing late. All threads on those cores waited 0.2 to 1 ms for each turn, as a mean. So that run shows no cause.
-A node's own work already has the greatest weight, and the hangs on record are those of guests. What is still to be measured is the servers' and the guests' waits apart, in a run that fails.
+A node's own work already has the greatest weight, and the hangs on record are those of guests.
+[We have since measured the two apart](../late-guests.md), though not in a run that failed. Routers and heartbeats were in time, and no greater weight for the guests was shown to help.
 
 ## Test
 
