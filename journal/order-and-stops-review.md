@@ -70,3 +70,9 @@ Thirteen fixes of order, stops, KD-52, CHC-5, a short machine and cuts were take
 | Five scripts' cleanups | They add the second signal after every check. |
 | `replica/pings_test.go` | A helper was drawn out. The limit is the same. |
 | The fleet's tests, KB-26's among them | **Eased, and made strict again.** Their members, store servers and writer had been given a niceness of -10. With `-nice 0` all processes are equal, as before. |
+
+## A millisecond too early
+
+A whole run then failed `TestRequestsKeepTheirOrderThroughADrain` and `TestRequestsKeepTheirOrderThroughAMove`. The wall clock in a router's first message was cut to milliseconds.
+If that message was slow, the node took its request for up to 1 ms earlier than it was, and put it ahead of one that was already queued. That is within the promised bound, but needless.
+Our first guess, that a reservation lacked the time, was wrong. The tests' rig now delays that message by 50 ms, with which the first test failed 25 times of 30. All of a message's times are now from one reading, in nanoseconds.

@@ -55,7 +55,7 @@ func (n *Node) arrivalOf(attempt *peer.Attempt, now time.Time) time.Time {
 	n.transitMu.Lock()
 	defer n.transitMu.Unlock()
 	transit, _ := n.transits.Get(attempt.Router)
-	delay := transit.Delay(attempt.Sent, time.UnixMilli(attempt.SentAt), now)
+	delay := transit.Delay(attempt.Sent, time.Unix(0, attempt.SentAt), now)
 	n.transits.Add(attempt.Router, transit)
 	return arrived.Add(-delay)
 }

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
@@ -31,12 +30,9 @@ func (rr *routedRequest) reserve(ctx context.Context, at *route) {
 		Record:   at.rec,
 		Router:   r.cfg.Self.Boot,
 		Counter:  rr.place.Counter,
-		Age:      time.Since(rr.complete),
-		Sent:     uptime(),
-		SentAt:   time.Now().UnixMilli(),
-		Wait:     time.Until(rr.deadline),
 		Transfer: rr.transfer(),
 	}
+	rr.stamp(message)
 	go func() {
 		_ = r.cfg.Reach(at.to.Node).Serve(ctx, message, func(peer.Event) error { return nil }) // The request needs no reservation to run.
 	}()
