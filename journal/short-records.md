@@ -56,7 +56,8 @@ This broke `no-process-dies-unasked` with seed 5506, and so promise 165. It also
 
 The error is `errWriteLost`, of `internal/registry/unrecorded.go`, which is as it was in b213b34e. The rest is by reading, and was not reproduced.
 The node's last write was probably compacted away, so it looked for a member that it knew to have lasted. It had run for under a second, and may have known only registry-1.
-`meetMembers` waits up to 5 s for every member before it learns any, and one was frozen. To learn each member as it answers would narrow that gap. It has no test and no fix yet.
+`meetMembers` waits up to 5 s for every member before it learns any, and one was frozen. It now learns each member as it answers (`TestAClientLearnsAMemberWhileAnotherIsFrozen`).
+That narrows the gap, and is not proved to be the cause, so the known issues keep a line.
 
 ### The rest
 

@@ -73,3 +73,13 @@ func TestALookAtTheMembersIsNoLossOfTouch(t *testing.T) {
 		return dials() == before
 	})
 }
+
+func TestAClientLearnsAMemberWhileAnotherIsFrozen(t *testing.T) {
+	for _, lasted := range []bool{true, false} {
+		var c contact
+		c.meet(func(yield func(string) bool) {
+			yield("prompt")
+			equal(t, "that member is known before the frozen one's call ends", c.wasChecked("prompt"), lasted)
+		}, func() bool { return lasted })
+	}
+}
