@@ -46,6 +46,7 @@ func registryCommand() *cobra.Command {
 		m, err := server.Start(cmd.Context(), server.Config{
 			Name:       role.name,
 			Dir:        role.dir,
+			OwnsDir:    true,
 			Keys:       role.keys,
 			Log:        role.log,
 			Listen:     withPort(own, registryPort),

@@ -15,6 +15,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CHC-6](CHC-6.md): The suite gave its heaviest scenarios half of the cores that they use.
 - [CHC-7](CHC-7.md): Two tests failed by chance in a whole run.
 - [CHC-8](CHC-8.md): A repeat named a checkpoint that had failed.
+- [CHC-9](CHC-9.md): A node that was started just after a kill found its registry's folder locked.
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
 - [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.

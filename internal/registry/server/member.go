@@ -33,6 +33,8 @@ type Config struct {
 	Name string
 	// Dir is the folder for all of the member's files.
 	Dir string
+	// OwnsDir is set if the caller has claimed Dir, or a folder above it. Any other process that has Dir locked is then dying.
+	OwnsDir bool
 
 	// Listen is where it listens for clients. The port may be 0: the member then tries to keep the one that it last had.
 	Listen string
@@ -127,7 +129,7 @@ func (m *Member) open() (err error) {
 	if m.lock, err = os.Open(cfg.Dir); err != nil {
 		return err
 	}
-	if err := lock(m.lock); err != nil {
+	if err := lock(m.lock, cfg.OwnsDir); err != nil {
 		return err
 	}
 	m.heldDir = fmt.Sprintf("/proc/self/fd/%d", m.lock.Fd())
@@ -164,9 +166,13 @@ func (m *Member) open() (err error) {
 	return nil
 }
 
-// lock locks a folder. It waits for up to 2 s, since a process that has just been killed may still hold the lock.
-func lock(dir *os.File) error {
-	for range 100 {
+// lock locks a folder. It waits, since a process that has just been killed may still hold the lock, on a busy machine for seconds.
+func lock(dir *os.File, holderIsDying bool) error {
+	patience := 2 * time.Second
+	if holderIsDying {
+		patience = time.Minute
+	}
+	for range patience / (20 * time.Millisecond) {
 		if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != unix.EWOULDBLOCK {
 			return err
 		}
