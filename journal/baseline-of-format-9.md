@@ -111,3 +111,20 @@ One actor of each kind got 34 requests from the store, on 8 cores.
 
 The last row shows what the twin is for. The host made the worst whole time 700 longer, and the worst added time only 224.
 The crowd of workspaces, `idle`, `forks` and `first-use` have no baseline on a quiet machine.
+
+## `thrash` at 75%, alone, in turn with format 8
+
+The rows above raised the fear that the fixes had slowed `thrash`. So one driver played that step alone on 32 cores, on both builds in turn, with 300 requests in each run.
+
+    journal/true-benchmarks/run.sh "thrash --short --loads 0.75 --program BUILD/bin/torpor"
+
+| pair | b213b34e, p50 / p99 | b6007c81, p50 / p99 |
+|---|---|---|
+| 1 | 1,351 / 2,571 | 182 / 855 |
+| 2 | 1,304 / 2,382 | 171 / 440 |
+| 3 | 856 / 2,658 | 169 / 387 |
+
+No answer was wrong. A limit of ours cut the last audit short in four runs: all of the old build's, and the second of the new. The first run waited 56 s for the host's processors.
+
+**The gain is not explained.** No change between the two was meant for speed. The step lies near saturation, where a small saving shortens the queue greatly, and the baseline's 8 cores gave the new code the old one's figures.
+We have not ruled out that the driver treats another program differently. Find the cause before claiming it.

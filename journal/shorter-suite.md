@@ -4,7 +4,7 @@
 
 The suite took 42 minutes from a clean clone, failed on a fresh machine, and reported its quickest failures last.
 Tests now share a dear set-up, root file systems are cached, all modules are fetched first, and quick tests go first.
-**The aim of 30 minutes is missed in the simulation:** 37.3 minutes become 33.6, and real runs have taken a tenth more than it says. No test or limit was changed.
+**A whole run on a quiet machine took 23.7 minutes,** where the simulation gave 33.6. The old 42 were on another machine, and a third took 28 with everything built. No test or limit was changed.
 
     make test TESTS=-record
     sort -k2 -n -r build/test/jobs.txt | head
@@ -66,3 +66,16 @@ One failure by chance costs more than the three minutes.
 
 **One thing is unexplained.** The twelve random tests took 256 processor seconds on four cores, and the table, from 32 crowded cores, says 485.
 This machine may be faster, or a process may cost more when it can spread over 32 cores. A whole run on this machine will tell: if it is the second, giving each job a few cores of its own is worth a try.
+
+## Three whole runs
+
+Each was from a clean clone on 32 cores, with Go's compilations, the old releases and the root file systems cached.
+
+| commit | conditions | minutes | failed |
+|---|---|---|---|
+| e3d5365c | Empty caches of Go modules and npm, the old table, and much other work | 32.0 | 7 of 2,766 |
+| 5dc451ad | The table that the first recorded, and other work for the first 11 minutes | 27.1 | 2 of 2,787 |
+| b6007c81 | The same table, and hardly any other work | 23.7 | 1 of 2,788 |
+
+Of the first run's failures, five were tests that had not followed a decided change, and two were faults of the product: [a short machine](short-machine.md) and [CHC-8](bugs/CHC-8.md).
+The second's were [one fault of order](order-and-stops-review.md), and the third's was [CHC-9](bugs/CHC-9.md). No run was made with the old queue on this machine, so the gain of each step alone is only simulated.
