@@ -24,7 +24,7 @@ const headerEndSynced = "Torpor-End-Synced"
 // trailerPrefix comes before the name of each field of a kept answer's trailer, which is kept in its header.
 const trailerPrefix = "Torpor-Trailer-"
 
-// keepAnswer puts an answer that has ended in the ledger, for repeats.
+// keepAnswer puts an answer that has ended in the ledger, for repeats. The caller holds cutMu.
 func (x *exchange) keepAnswer(h http.Header, out *bodyBuffer) {
 	h = h.Clone()
 	h.Del(headerEndEpoch)
@@ -38,7 +38,11 @@ func (x *exchange) keepAnswer(h http.Header, out *bodyBuffer) {
 	for name, values := range out.trailer {
 		h[trailerPrefix+name] = values
 	}
-	x.instance.Ledger().Keep(x.entry.Seq, encodeAnswer(out.status, h, out.kept))
+	k := keptAnswer{seq: x.entry.Seq, status: out.status, header: h, body: out.kept}
+	x.inc.keep(x.instance.Ledger(), k)
+	if x.durable {
+		x.inc.provisional = append(x.inc.provisional, k)
+	}
 }
 
 // takeEndEpoch removes headerEndEpoch from a kept answer's header, and returns its value, or zero if there is none.

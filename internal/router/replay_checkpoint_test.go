@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
@@ -30,4 +31,21 @@ func TestARepeatNamesNoCheckpointThatHasFailed(t *testing.T) {
 		t.Fatalf("checkpoint %s has not failed", first.Get(peer.HeaderEpoch))
 	}
 	g.want(<-repeating, "1 2", peer.HeaderReplayed, "true", peer.HeaderCheckpoint, first.Get(peer.HeaderCheckpoint))
+}
+
+func TestARepeatAfterACrashNamesNoCheckpointThatHasFailed(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 2, 1)
+	id := g.create("a")
+	g.runtime.Full.Store(true)
+	answering := g.start(0, durableCall(id, "1", "/"))
+	g.await(func() bool { return g.runtime.FailedSaves.Load() > 1 })
+	g.runtime.Full.Store(false)
+	first := <-answering
+	g.want(first, "1")
+	if first.Get(peer.HeaderCheckpoint) == first.Get(peer.HeaderEpoch) {
+		t.Fatalf("checkpoint %s has not failed", first.Get(peer.HeaderEpoch))
+	}
+	g.wantError(g.do(0, call(id, "fatal", "/crash")), actor.Interrupted)
+	g.want(g.do(1, durableCall(id, "1", "/")), "1", peer.HeaderReplayed, "true", peer.HeaderCheckpoint, first.Get(peer.HeaderCheckpoint))
 }

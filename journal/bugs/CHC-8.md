@@ -12,16 +12,18 @@ The race is old, and the checker excuses it if a client has asked for durability
 
 ## Fix
 
-After its wait, the repeat lets the first answer settle its header, and reads that field again. To name the repeat's own result was weighed: a later repeat would then differ from the first answer.
+The first fix had a repeat wait for the first answer to settle its header, and read the kept answer again. But the mended answer was only in the checkpoint after the one that it names. So after a crash just then, a repeat still named the failed number.
+It also left the answer unmended if its client had gone, or if its body ended after the header had been sent.
 
-The second copy of the answer is only in the checkpoint after the one that it names. So after a crash just then, a repeat can still name the failed number, which is lower than the true one.
+Now the incarnation remembers which of its checkpoints have failed, and renames the kept answers just before the next cut. So no complete checkpoint holds an answer that names a failed one. The first answer and its repeats take the number from the same list.
+To name the repeat's own result was weighed: a later repeat would then differ from the first answer.
 
 ## Test
 
-    go test ./internal/router -run TestARepeatNamesNoCheckpointThatHasFailed
+    go test ./internal/router -run 'TestARepeatNamesNoCheckpointThatHasFailed|TestARepeatAfterACrashNamesNoCheckpointThatHasFailed'
 
-It failed three times of three without the fix. The scenario was not changed.
+Each failed three times of three without its fix. The scenario was not changed.
 
 ## Cost
 
-A repeat of a durable answer reads the kept answer twice.
+A node holds a second reference to a durable answer of up to 64 KiB, until the cut after its checkpoint.

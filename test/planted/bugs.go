@@ -266,8 +266,8 @@ var stepBugs = []bug{
 		step:   "a durable answer waits for its checkpoint",
 		test:   "TestADurableAnswerWaitsForItsCheckpoint",
 		in:     "awaitDurable",
-		sound:  `head, err := x.awaitCheckpoint(x.lifetime, x.epoch)`,
-		broken: `head, err := x.epoch, error(nil)`,
+		sound:  `err := x.awaitCheckpoint(x.lifetime, x.epoch)`,
+		broken: `err := error(nil)`,
 	},
 	{
 		promise: 1, name: "durable-end-does-not-wait",
@@ -802,8 +802,8 @@ var stepBugs = []bug{
 		step:   "catalog: a durable answer waits until it has the commit",
 		test:   "TestADurableAnswerWaitsForTheCatalog",
 		in:     "awaitComplete",
-		sound:  `return committed.Head.Epoch, n.awaitCommit(ctx, committed.CommitRevision)`,
-		broken: `return committed.Head.Epoch, nil`,
+		sound:  `return n.awaitCommit(ctx, committed.CommitRevision)`,
+		broken: `return nil`,
 	},
 	{
 		promise: 1, name: "header-names-an-unrecorded-checkpoint",
