@@ -120,7 +120,9 @@ func (d *daemon) startMemoryBound() {
 
 		// The templates' cached files are the guests' too, and may take up to half of their part.
 		d.runtime.Templates.Shrink(forGuests / 2)
-		d.node.SetMemory(max(forGuests-d.runtime.Templates.Cached(), forGuests/4))
+		forActors := max(forGuests-d.runtime.Templates.Cached(), forGuests/4)
+		d.node.SetMemory(forActors)
+		d.runtime.SpareRAM.Store(forActors - d.node.GuestBytes())
 	}
 	rebalance()
 	d.background(d.watchStrain)

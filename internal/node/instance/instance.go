@@ -147,6 +147,7 @@ func (c *conn) Dropped() bool {
 
 func (inst *instance) Freeze() error {
 	inst.frozen.Store(true)
+	defer inst.volume.StopSweep()
 	return inst.unlessHalted(inst.sandbox.Freeze())
 }
 
@@ -170,7 +171,7 @@ func (inst *instance) Done() <-chan struct{} {
 }
 
 func (inst *instance) Resident() int64 {
-	return inst.ownResident() + inst.image.Resident() + inst.files.resident() + inst.output.Size()
+	return inst.ownResident() + inst.image.Resident() + inst.files.resident() + inst.sweptInodes() + inst.output.Size()
 }
 
 // Output implements node.Instance.

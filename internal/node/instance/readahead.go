@@ -215,9 +215,10 @@ func (r *fileReader) resident() int64 {
 		return 0
 	}
 	neighbours := v.NeighboursCached()
+	swept, _ := v.Swept()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return neighbours + r.usual.Size() + (r.disk.Guessed()-r.dropped)*actor.PageSize
+	return neighbours + swept + r.usual.Size() + (r.disk.Guessed()-r.dropped)*actor.PageSize
 }
 
 // unfilled returns about how many more bytes a fill would read.

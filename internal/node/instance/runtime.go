@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,8 @@ type Runtime struct {
 	Log       *slog.Logger
 	// NextRound paces the confirms of outbound traffic, as it does in node.Registry. If it is nil, none waits.
 	NextRound func() <-chan struct{}
+	// SpareRAM is the bytes of the guests' RAM that nobody holds. Its owner sets it again and again, and sweeps of files take from it.
+	SpareRAM atomic.Int64
 }
 
 // Start implements node.Runtime.
@@ -135,7 +138,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	// The volume's reads have no context: only closing the image ends them.
 	stop := context.AfterFunc(ctx, inst.endReads)
 	reads := new(progress)
-	mount := sync.OnceValue(func() error { return rt.mountVolume(ctx, inst, spec.Disk, reads) })
+	mount := sync.OnceValue(func() error { return rt.mountVolume(ctx, inst, spec.Disk, spec.Memory, reads) })
 	inst.files = newFileReader(ctx, image.Disk, spec.Disk, func() (*volume.Volume, error) {
 		err := mount()
 		return inst.volume, err
@@ -211,14 +214,16 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 }
 
 // mountVolume sets inst.volume. It first grows the file system to size, if that is smaller.
-func (rt *Runtime) mountVolume(ctx context.Context, inst *instance, size int64, reads *progress) (err error) {
+func (rt *Runtime) mountVolume(ctx context.Context, inst *instance, size, memory int64, reads *progress) (err error) {
 	disk := timedDisk{Device: predictedDisk{inst.image.Disk, inst.files}, metrics: rt.Metrics, reads: reads}
 	inst.volume, err = rt.Volumes.AttachAfter(disk, size, func() error { return rt.growDisk(ctx, disk, size, inst.output) })
 	if err != nil {
 		return err
 	}
 	inst.volume.OnFailure(inst.FailIO)
-	inst.volume.ReadNeighbours(iopriority.With(context.WithoutCancel(ctx), iopriority.Prefetch), inst.image.Disk)
+	ahead := iopriority.With(context.WithoutCancel(ctx), iopriority.Prefetch)
+	inst.volume.ReadNeighbours(ahead, inst.image.Disk)
+	inst.volume.SweepFiles(ahead, inst.image.Disk, sweepRoom{spare: &rt.SpareRAM, most: memory})
 	return nil
 }
 

@@ -72,6 +72,16 @@ func (s *blockSet) sorted() []uint32 {
 	return blocks
 }
 
+// without returns those of some blocks that are not in the set. It changes blocks.
+func (s *blockSet) without(blocks []uint32) []uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(blocks, func(block uint32) bool {
+		group := s.groups[int64(block/blocksPerGroup)]
+		return group != nil && group[block%blocksPerGroup/64]&(1<<(block%64)) != 0
+	})
+}
+
 // recorder is a Device that notes which blocks have passed through the kernel's page cache.
 type recorder struct {
 	Device
@@ -79,19 +89,26 @@ type recorder struct {
 	cached blockSet // cached has those read or written since the cache was last dropped, and not discarded.
 
 	neighbours atomic.Pointer[readahead.Neighbours] // neighbours, if set, is told of each read and write.
+	sweeper    atomic.Pointer[readahead.Sweeper]    // sweeper, if set, is told of misses and writes, and answers the reads that it has caused.
 }
 
 func (r *recorder) ReadAt(p []byte, off int64) error {
 	r.ever.set(off, int64(len(p)), true)
+	sweeper := r.sweeper.Load()
+	if sweeper != nil && sweeper.ReadAt(p, off) {
+		return nil // The sweeper counts these pages itself.
+	}
 	r.cached.set(off, int64(len(p)), true)
 	err := r.Device.ReadAt(p, off)
-	if neighbours := r.neighbours.Load(); neighbours != nil && err == nil {
-		neighbours.NoteRead(p, off)
+	neighbours := r.neighbours.Load()
+	if err == nil && neighbours != nil && neighbours.NoteRead(p, off) && sweeper != nil {
+		sweeper.NoteMiss(off)
 	}
 	return err
 }
 
 func (r *recorder) WriteAt(p []byte, off int64) error {
+	defer r.noteChange(off, int64(len(p)))
 	r.cached.set(off, int64(len(p)), true)
 	if neighbours := r.neighbours.Load(); neighbours != nil {
 		neighbours.NoteWrite(p, off)
@@ -100,6 +117,13 @@ func (r *recorder) WriteAt(p []byte, off int64) error {
 }
 
 func (r *recorder) Discard(off, n int64) error {
+	defer r.noteChange(off, n)
 	r.cached.set(off, n, false)
 	return r.Device.Discard(off, n)
+}
+
+func (r *recorder) noteChange(off, n int64) {
+	if sweeper := r.sweeper.Load(); sweeper != nil {
+		sweeper.NoteWrite(off, n)
+	}
 }

@@ -10,12 +10,38 @@ import (
 // It is too high if the kernel has evicted pages by itself.
 func (v *Volume) Cached() int64 { return v.recorder.cached.bytes() }
 
-// ForgetCached sets Cached to zero, and drops the neighbours that were read ahead. It comes before the caller drops the rest of the cache.
+// ForgetCached sets Cached to zero, and drops the neighbours that were read ahead and the files that were swept.
+// It comes before the caller drops the rest of the cache.
 func (v *Volume) ForgetCached() {
 	v.recorder.cached.clear()
 	if neighbours := v.recorder.neighbours.Load(); neighbours != nil {
 		neighbours.Drop()
 	}
+	if sweeper := v.recorder.sweeper.Load(); sweeper != nil {
+		sweeper.Drop()
+	}
+}
+
+// SweepFiles has the volume read the actor's own files in bulk, from now on, whenever the guest reads many of them.
+// It follows ReadNeighbours.
+func (v *Volume) SweepFiles(ctx context.Context, src readahead.SweepSource, room readahead.SweepRoom) {
+	v.recorder.sweeper.Store(readahead.NewSweeper(ctx, src, v.pageCache(src), v.trimmer.head, room, v.recorder.cached.without))
+}
+
+// StopSweep ends the sweep in progress, if any. It does not wait.
+func (v *Volume) StopSweep() {
+	if sweeper := v.recorder.sweeper.Load(); sweeper != nil {
+		sweeper.Stop()
+	}
+}
+
+// Swept returns the bytes of pages and of inodes that sweeps have had the kernel cache. It charges them to this process.
+// ForgetCached frees the pages, and only Close frees the inodes.
+func (v *Volume) Swept() (pages, inodes int64) {
+	if sweeper := v.recorder.sweeper.Load(); sweeper != nil {
+		return sweeper.Bytes()
+	}
+	return 0, 0
 }
 
 // ReadNeighbours has the volume read folders and small files ahead of a guest that goes through a tree, from now on.

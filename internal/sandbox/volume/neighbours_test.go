@@ -47,7 +47,7 @@ func TestFoldersAreReadAheadOfAWalk(t *testing.T) {
 	}
 	// The last windows may still be on their way. They would come into the cache after the drop, and rightly be counted.
 	stopReadingAhead()
-	eventually(t, "reading ahead ended", func() bool { return !readingAhead() })
+	eventually(t, "reading ahead ended", func() bool { return !running("readahead.(*Neighbours).") })
 	if v.NeighboursCached() < manyFolders/2*blockSize {
 		t.Errorf("%d bytes are counted as read ahead", v.NeighboursCached())
 	}
@@ -57,11 +57,11 @@ func TestFoldersAreReadAheadOfAWalk(t *testing.T) {
 	}
 }
 
-// readingAhead reports whether any goroutine of this process works for a readahead.Neighbours.
-func readingAhead() bool {
+// running reports whether any goroutine of this process is in a function whose name has some text, or was started by one.
+func running(name string) bool {
 	var stacks bytes.Buffer
 	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 2) // A write to a buffer cannot fail.
-	return bytes.Contains(stacks.Bytes(), []byte("readahead.(*Neighbours)."))
+	return bytes.Contains(stacks.Bytes(), []byte(name))
 }
 
 func TestADamagedFolderIsNotReadAhead(t *testing.T) {

@@ -80,9 +80,17 @@ func (f *file) evict(folder int, kept func(block uint32)) {
 	}
 }
 
+// drop has the kernel evict the file's pages.
+func (f fileID) drop(folder int) {
+	if fd, err := f.open(folder); err == nil {
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+		unix.Close(fd)
+	}
+}
+
 // open opens the file by its inode. It fails if the guest has deleted the file, since a new file in that inode has
 // another generation.
-func (f *file) open(folder int) (fd int, err error) {
+func (f fileID) open(folder int) (fd int, err error) {
 	const inodeAndGeneration = 1 // FILEID_INO32_GEN
 	handle := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, f.inode), f.generation)
 	return unix.OpenByHandleAt(folder, unix.NewFileHandle(inodeAndGeneration, handle), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC)

@@ -33,19 +33,10 @@ type Node struct {
 
 // DecodeNode returns a Node with no runs if node is not one.
 func DecodeNode(node []byte) Node {
-	entries := int(le.Uint16(node[2:]))
-	if le.Uint16(node) != treeMagic || (1+entries)*entrySize > len(node) {
-		return Node{}
-	}
-	n := Node{Leaf: le.Uint16(node[6:]) == 0}
-	for entry := range slices.Chunk(node[entrySize:][:entries*entrySize], entrySize) {
-		e := extent{first: le.Uint32(entry[4:]), count: 1}
-		if n.Leaf {
-			e = leafExtent(entry)
-		}
-		if e.count <= maxExtent {
-			n.Runs = append(n.Runs, Run{e.first, e.count})
-		}
+	var n Node
+	for e, leaf := range entries(node) {
+		n.Leaf = leaf
+		n.Runs = append(n.Runs, Run{e.first, e.count})
 	}
 	return n
 }

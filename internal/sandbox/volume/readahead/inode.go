@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -38,9 +39,9 @@ var le = binary.LittleEndian
 
 // A file is a regular file that has some of the blocks.
 type file struct {
-	inode, generation uint32
-	extents           []extent
-	wanted            []uint32 // wanted has the blocks to read, counted from the start of the file.
+	fileID
+	extents []extent
+	wanted  []uint32 // wanted has the blocks to read, counted from the start of the file.
 }
 
 // An extent is count blocks of the image from first on, which are at offset in their file.
@@ -157,9 +158,9 @@ func leafExtent(entry []byte) extent {
 // smallExtent returns the blocks of a regular file, if it is small and in one piece.
 func smallExtent(inode []byte) (extent, bool) {
 	root := inode[offTree:]
-	entries := le.Uint16(root[2:])
+	count := le.Uint16(root[2:])
 	leaf := le.Uint16(root[6:]) == 0
-	if !isRegular(inode) || le.Uint16(root) != treeMagic || entries != 1 || !leaf {
+	if !isRegular(inode) || le.Uint16(root) != treeMagic || count != 1 || !leaf {
 		return extent{}, false
 	}
 	e := leafExtent(root[entrySize:])
@@ -168,32 +169,44 @@ func smallExtent(inode []byte) (extent, bool) {
 
 func (fi *finder) readInode(n uint32, inode []byte) {
 	if n >= firstInode && isRegular(inode) {
-		fi.readNode(&file{inode: n, generation: le.Uint32(inode[offGeneration:])}, inode[offTree:offGeneration])
+		fi.readNode(&file{fileID: fileID{n, le.Uint32(inode[offGeneration:])}}, inode[offTree:offGeneration])
 	}
 }
 
 // readNode reads one node of a file's extent tree. It keeps the extents, and the lower nodes, that are among the
 // finder's blocks.
 func (fi *finder) readNode(f *file, node []byte) {
-	entries := int(le.Uint16(node[2:]))
-	leaf := le.Uint16(node[6:]) == 0
-	if le.Uint16(node) != treeMagic || (1+entries)*entrySize > len(node) {
-		return
-	}
-	for entry := range slices.Chunk(node[entrySize:][:entries*entrySize], entrySize) {
-		e := extent{first: le.Uint32(entry[4:]), count: 1}
-		if leaf {
-			e = leafExtent(entry)
-		}
+	for e, leaf := range entries(node) {
 		start, end := e.among(fi.blocks)
 		switch {
-		case start == end || e.count > maxExtent: // The extent has none of the blocks, or is unwritten.
+		case start == end: // The extent has none of the blocks.
 		case !leaf:
 			fi.deeper[e.first] = f
 		default:
 			f.extents = append(f.extents, e)
 			if len(f.extents) == 1 {
 				fi.files = append(fi.files, f)
+			}
+		}
+	}
+}
+
+// entries yields the extents of a node of an extent tree, and whether that is a leaf. Any other's extents are the nodes below it.
+// It leaves out unwritten extents, and yields nothing if node is not a node.
+func entries(node []byte) iter.Seq2[extent, bool] {
+	return func(yield func(extent, bool) bool) {
+		count := int(le.Uint16(node[2:]))
+		leaf := le.Uint16(node[6:]) == 0
+		if le.Uint16(node) != treeMagic || (1+count)*entrySize > len(node) {
+			return
+		}
+		for entry := range slices.Chunk(node[entrySize:][:count*entrySize], entrySize) {
+			e := extent{first: le.Uint32(entry[4:]), count: 1}
+			if leaf {
+				e = leafExtent(entry)
+			}
+			if e.count <= maxExtent && !yield(e, leaf) {
+				return
 			}
 		}
 	}

@@ -58,7 +58,7 @@ func (l *Layout) Plan(ctx context.Context, blocks []uint32) (*Plan, error) {
 		plan.data = append(plan.data, block)
 		part := parts[e.owner]
 		if part == nil {
-			part = &file{inode: e.owner.inode, generation: e.owner.generation}
+			part = &file{fileID: e.owner.fileID}
 			parts[e.owner] = part
 			plan.files = append(plan.files, part)
 		}
@@ -87,10 +87,7 @@ func (l *Layout) find(block uint32) (ownedExtent, bool) {
 func (p *Plan) Drop(device, folder *os.File) error {
 	err := control(folder, func(folder int) {
 		for _, f := range p.files {
-			if fd, err := f.open(folder); err == nil {
-				_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
-				unix.Close(fd)
-			}
+			f.drop(folder)
 		}
 	})
 	if err != nil || len(p.metadata) == 0 {

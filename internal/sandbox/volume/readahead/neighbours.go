@@ -84,25 +84,29 @@ func (w *window) ask(block uint32) bool {
 }
 
 // NoteRead is told of each read that the kernel has made. It does not wait.
-func (n *Neighbours) NoteRead(data []byte, off int64) {
+// It reports whether the read was of a file's data that nobody foresaw.
+func (n *Neighbours) NoteRead(data []byte, off int64) (missedFile bool) {
 	first := uint32(off / blockSize)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	hadInodes := n.indexLocked(data, first)
-	if hadInodes || len(data) > smallFile*blockSize || n.bytes >= maxNeighbours {
-		return
+	if n.indexLocked(data, first) {
+		return false
 	}
 	w := n.windowLocked(first)
 	if !w.ask(first) {
-		return
+		return false
 	}
+	hasRoom := n.bytes < maxNeighbours
 	start := first - first%windowBlocks
 	if len(data) == blockSize && isFolder(data) {
 		w.folderMisses++
-		if w.folderMisses == folderMisses {
+		if w.folderMisses == folderMisses && hasRoom {
 			go n.readFolders(start)
 		}
-		return
+		return false
+	}
+	if len(data) > smallFile*blockSize || !hasRoom {
+		return true
 	}
 	if len(w.tables) > 0 {
 		w.fileMisses++
@@ -112,6 +116,7 @@ func (n *Neighbours) NoteRead(data []byte, off int64) {
 		go n.readFiles(start, slices.Clone(w.tables[w.searched:]))
 		w.searched = len(w.tables)
 	}
+	return true
 }
 
 // NoteWrite is told of each write that the kernel has made.
@@ -186,7 +191,7 @@ func (n *Neighbours) readFiles(start uint32, tables []uint32) {
 		for inode := range slices.Chunk(table, inodeSize) {
 			e, isSmall := smallExtent(inode)
 			if isSmall && e.first/windowBlocks == start/windowBlocks && n.claim(e.first) {
-				plan.add(&file{inode: number, generation: le.Uint32(inode[offGeneration:])}, e)
+				plan.add(&file{fileID: fileID{number, le.Uint32(inode[offGeneration:])}}, e)
 			}
 			number++
 		}

@@ -83,6 +83,16 @@ func (d *Disk) Stored() int64 {
 	return int64(len(d.pages)) * actor.PageSize
 }
 
+// Blocks lists, in no order, the blocks that have been written and not discarded.
+func (d *Disk) Blocks() (blocks []uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for off := range d.pages {
+		blocks = append(blocks, uint32(off/actor.PageSize))
+	}
+	return blocks
+}
+
 // Fsck fails the test unless e2fsck finds nothing wrong with the image.
 func (d *Disk) Fsck(t testing.TB, size int64) {
 	t.Helper()

@@ -1,0 +1,19 @@
+package instance
+
+import "sync/atomic"
+
+// sweepRoom implements readahead.SweepRoom. A guest's swept files may fill half of the RAM that the node has to spare,
+// and no more than the guest could have cached by itself.
+type sweepRoom struct {
+	spare *atomic.Int64 // spare is Runtime.SpareRAM.
+	most  int64         // most is the guest's limit on memory, as it was at the wake.
+}
+
+func (r sweepRoom) Limit(held int64) int64 { return min(r.most, (held+r.spare.Load())/2) }
+func (r sweepRoom) Take(bytes int64)       { r.spare.Add(-bytes) }
+
+// sweptInodes returns what the kernel holds for the inodes of the files that have been swept.
+func (inst *instance) sweptInodes() int64 {
+	_, inodes := inst.volume.Swept()
+	return inodes
+}
