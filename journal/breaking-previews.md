@@ -27,7 +27,7 @@ To mix the credentials into the id would run a retry twice once they had been re
 
 ## What is left
 
-- By headers, visitors that differ only in some other header can still share an answer.
+- By headers, visitors that differ only in some other header could still share an answer. [USR-4](bugs/USR-4.md) has the later fix.
 - A router was killed during six calls with keys. None ran twice, but five then got 409 `idempotency_in_progress`, as at E2B. A write of a key that times out in the registry can end so too: 19 calls that met a frozen registry did not.
 - An export does not bring a snapshot's name along, mapped or not.
 

@@ -74,6 +74,25 @@ func TestByHeadersOnlyTheSameVisitorGetsAReplay(t *testing.T) {
 	}
 }
 
+func TestByHeadersAnyDifferenceMakesAnotherVisitor(t *testing.T) {
+	t.Parallel()
+	r := pair(t)
+	box := r.sandbox(t, r.Info().Token)
+	outcome := func(key, host string, header ...string) string {
+		resp, _ := r.visit(t, host, nil, append(header, "E2b-Sandbox-Id: "+box.ID, "E2b-Sandbox-Port: 8080", "Idempotency-Key: "+key)...)
+		return fmt.Sprint(resp.Status, resp.Header["Torpor-Replayed"])
+	}
+	for _, name := range []string{"X-Session", "Cookie", "Accept-Language", "User-Agent"} {
+		rig.Equal(t, "the first request with "+name, outcome(name, "127.0.0.1:1", name+": ann"), "302 []")
+		rig.Equal(t, "another visitor's", outcome(name, "127.0.0.1:1", name+": bob"), "422 []")
+		rig.Equal(t, "one without that header", outcome(name, "127.0.0.1:1"), "422 []")
+		repeat := outcome(name, "127.0.0.2:2", name+": ann", "Torpor-Durable: false", "Tracestate: try=2")
+		rig.Equal(t, "a repeat, at another router's address", repeat, "302 [true]")
+	}
+	rig.Equal(t, "the first request to a customer's name", outcome("by-host", "ann.example"), "302 []")
+	rig.Equal(t, "one to another customer's", outcome("by-host", "bob.example"), "422 []")
+}
+
 func TestAPreviewsNameMayBeInCapitals(t *testing.T) {
 	t.Parallel()
 	r := pair(t)

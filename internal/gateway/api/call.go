@@ -164,7 +164,6 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 		req.CreatedUpTo = s.Revisions.CreatedUpTo(answer.seen)
 	}
 	req.BeforeWake = way.BeforeWake
-	req.Visitor = way.Visitor
 	req.MayBePassed = way.Entry != e2b.OtherAPI
 	req.Method = r.Method
 	req.Target = target
@@ -174,6 +173,9 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 	req.Header.Del("Expect")
 	req.Header.Set("Host", cmp.Or(r.Host, "localhost"))
 	req.Trailer = req.ScrubTrailer(r.Trailer)
+	if way.Visitor != nil {
+		req.Visitor = way.Visitor(req.Trailer)
+	}
 	if r.ContentLength < 0 {
 		peer.SetNumber(req.Header, "Content-Length", len(req.Body))
 	}

@@ -139,7 +139,7 @@ func (s *Server) forward(w http.ResponseWriter, r *http.Request, to address, ws 
 	way := Way{Entry: OwnHost, BeforeWake: s.wakeCheck(ws.ID, true)}
 	if !to.own {
 		way.Entry = SharedHost
-		way.Visitor = credentialsIn(r.Header)
+		way.Visitor = s.visitorIn(r)
 		r.Header.Del(headerID)
 		r.Header.Del(headerPort)
 		r.Header.Del("Cookie") // On the router's own host name, the cookies are not the guest's.
@@ -256,8 +256,8 @@ type Way struct {
 	BeforeWake func(context.Context) error
 	// Added has headers of Torpor's for the guest. They are apart from the request's, any of which its Connection header can remove.
 	Added http.Header
-	// Visitor is as in peer.Request.
-	Visitor string
+	// Visitor, if it is set, returns peer.Request.Visitor, once the request's trailer has come.
+	Visitor func(trailer http.Header) string
 }
 
 // Filter takes out of the head of a guest's answer what could harm its caller.

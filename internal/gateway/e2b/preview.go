@@ -3,9 +3,11 @@ package e2b
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -50,18 +52,25 @@ func (s *Server) takeTokens(h http.Header) (texts []string) {
 	return texts
 }
 
-// credentialsIn returns a digest of the guest's own credentials in a request, or "" if it has none. It follows takeTokens.
-func credentialsIn(h http.Header) string {
-	text := ""
-	for _, name := range tokenHeaders {
-		for _, value := range h[name] {
-			text += name + ": " + value + "\n"
-		}
+// ofOneAttempt has the headers that say how a request travels, and not who asks or for what. A retry may change them.
+var ofOneAttempt = map[string]bool{
+	"Connection": true, "Keep-Alive": true, "Content-Length": true, "Expect": true, "Traceparent": true, "Tracestate": true,
+	headerID: true, headerPort: true, headerTraffic: true,
+}
+
+// visitorIn returns the Way.Visitor of a request. Any header may hold a credential of the guest's, so all count.
+// It follows takeTokens. A host that is only an address names a router, and a retry may go to another.
+func (s *Server) visitorIn(r *http.Request) func(trailer http.Header) string {
+	from, scheme := s.visitorOf(r)
+	host := (&url.URL{Host: r.Host}).Hostname()
+	if net.ParseIP(host) != nil {
+		host = ""
 	}
-	if text == "" {
-		return ""
+	header := r.Header.Clone()
+	maps.DeleteFunc(header, func(name string, _ []string) bool { return ofOneAttempt[name] || strings.HasPrefix(name, "Torpor-") })
+	return func(trailer http.Header) string {
+		return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s %s %q %q %q", from, scheme, host, header, trailer)))
 	}
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
 }
 
 // describeVisit returns the headers that tell the guest where a request came from, and under which name.
