@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -378,11 +379,40 @@ var everyKey = span{"\x00", "\xff"}
 // keysPerPage is as many as a member reads in about 10 ms.
 const keysPerPage = 5000
 
+// MarkCovers reports whether every change to a key is in the catalog once the mark has reached it.
+func MarkCovers(key string) bool { return lasting(key) && key != clockKey }
+
 // LastingKeys calls fn with each lasting key, in order, as it was at some moment during the call. It stops at fn's first error.
 func (c Catalog) LastingKeys(ctx context.Context, fn func(Change) error) error {
+	return eachLasting(func(rest span) ([]*mvccpb.KeyValue, bool, error) { return c.r.page(ctx, rest, keysPerPage) }, fn)
+}
+
+// KeysAsOf is LastingKeys for the keys that the mark covers, as they were at a revision. The error may be ErrCompacted.
+func (c Catalog) KeysAsOf(ctx context.Context, revision int64, fn func(Change) error) error {
+	page := func(rest span) ([]*mvccpb.KeyValue, bool, error) {
+		for {
+			kvs, more, err := c.r.peekAt(ctx, rest, revision, keysPerPage, math.MaxInt)
+			compacted := errors.Is(err, rpctypes.ErrGRPCCompacted)
+			if err != nil && !compacted {
+				return nil, false, err
+			}
+			state, err := c.State(ctx) // This also shows that the registry has not been replaced.
+			if err != nil || !compacted {
+				return kvs, more, err
+			}
+			if revision < state.Logged || revision >= state.Reached {
+				return nil, false, ErrCompacted
+			}
+			revision = state.Reached // The mark has risen with no segment, so these keys are still the same.
+		}
+	}
+	return eachLasting(page, fn)
+}
+
+func eachLasting(page func(rest span) (kvs []*mvccpb.KeyValue, more bool, err error), fn func(Change) error) error {
 	rest := everyKey
 	for {
-		kvs, more, err := c.r.page(ctx, rest, keysPerPage)
+		kvs, more, err := page(rest)
 		if err != nil {
 			return err
 		}

@@ -38,3 +38,16 @@ The mark now has the random id of its segment's claim. A snapshot waits until th
 - Our first idea was to read the mark at the snapshot's start, with no wait. A segment that is on its way then is logged later and pruned, and a sound store would be refused.
 - The wait ends after 2 s, since a full store may need the snapshot first. Such a snapshot names no segment. Nor does a term's first snapshot or one from before format 9.
 - We first let those pass, since a segment follows each. But the check of another history looks past that segment, and so passed what the first fix had refused. For those snapshots it compares keys again: `TestCheckRefusesAStoreWhoseOtherHistoryEndsInAFirstSnapshot`.
+
+## The third fix, for a snapshot that names no segment
+
+Comparing revisions missed a deletion, and stopped at 50,000 keys. Such a snapshot is now compared whole: a sum of the hashes of its keys and values must equal that of the registry's, read at the revision of the snapshot or of the mark.
+
+    go test ./internal/daemon/catalog -run FirstSnapshot
+
+- With 50,000 actors and changed keys, the test failed before and passed after, but took 45 s. The one that is kept has 5,000, and a deletion.
+- A plain refusal was ruled out. A sound cluster gets there, if it idles after a snapshot whose wait for the mark ran out, or after one of format 8.
+- Reading the keys as they are now would not do, since a key may have been deleted after the mark. The read is at one revision. If that is compacted meanwhile, it goes on at the new mark, which has the same keys unless there was a segment.
+- If the registry has compacted its history past its own mark, nothing can be compared, and the store is refused with that reason.
+- If a part of the snapshot is damaged, only revisions are compared, for all keys. A refusal would leave no whole copy of the registry in use.
+- It costs one read of the registry and of the snapshot at each check, until the next segment. That was not timed at two million actors.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
@@ -328,10 +329,31 @@ func TestCheckRefusesAStoreWhoseOtherHistoryHasBeenPruned(t *testing.T) {
 
 // A term's first snapshot names no segment, and nor does one from before format 9.
 func TestCheckRefusesAStoreWhoseOtherHistoryEndsInAFirstSnapshot(t *testing.T) {
-	writeFirst := func(w *Writer, ctx context.Context) (snapshot, error) {
-		return w.writeSnapshotIf(ctx, w.newOutput(), w.checkClustersTenure)
-	}
 	checkOtherHistory(t, writeFirst, changeKeys)
+}
+
+// Collecting garbage deletes a key, and changes no other. A whole page of keys comes before it.
+func TestCheckRefusesAFirstSnapshotThatLacksADeletion(t *testing.T) {
+	r := newRig(t)
+	ids := make([]actor.ID, 5000)
+	for i := range ids {
+		ids[i] = actor.ID(fmt.Sprint("a", i))
+	}
+	Must(t, r.reg.Actors().CreateAll(r.ctx, ids, "shell"))
+	r.addTemplate("gone")
+	Must(t, r.reg.Templates().Delete(r.ctx, "gone"))
+	r.fill(1)
+	r.checkOtherHistory(writeFirst, func(r *rig, name string, _ int) {
+		notes, _, err := r.reg.Garbage().Notes(r.ctx, 0, 1, "", 10)
+		Must(t, err)
+		if name == "second" {
+			Must(t, r.reg.Garbage().Collected(r.ctx, notes[0]))
+		}
+	})
+}
+
+func writeFirst(w *Writer, ctx context.Context) (snapshot, error) {
+	return w.writeSnapshotIf(ctx, w.newOutput(), w.checkClustersTenure)
 }
 
 func changeKeys(r *rig, name string, changes int) {
@@ -340,7 +362,7 @@ func changeKeys(r *rig, name string, changes int) {
 	}
 }
 
-// No key of the registry shows its own history, so no comparison of keys could tell, however many it read.
+// No key of the registry shows its own history.
 func TestCheckRefusesAStoreWhoseOtherHistoryLacksADeletion(t *testing.T) {
 	checkOtherHistory(t, (*Writer).writeSnapshot, func(r *rig, name string, _ int) {
 		if name == "first" {
@@ -356,6 +378,11 @@ func checkOtherHistory(
 ) {
 	r := newRig(t)
 	r.fill(1)
+	r.checkOtherHistory(write, change)
+}
+
+func (r *rig) checkOtherHistory(write func(*Writer, context.Context) (snapshot, error), change func(r *rig, name string, changes int)) {
+	t := r.T
 	first, second := r.Catalog, r.copyStore()
 	putBack := r.copyRegistry()
 	work := func(name string, changes, idleClaims int) *node {
