@@ -119,7 +119,7 @@ func (d *daemon) startMemoryBound() {
 		forGuests := min(max(d.Memory-own.Load(), min(d.Memory, minGuestMemory)), room)
 
 		// The templates' cached files are the guests' too, and may take up to half of their part.
-		d.runtime.Templates.Shrink(forGuests / 2)
+		d.runtime.Templates.SetLimit(forGuests / 2)
 		forActors := max(forGuests-d.runtime.Templates.Cached(), forGuests/4)
 		d.node.SetMemory(forActors)
 		d.runtime.SpareRAM.Store(forActors - d.node.GuestBytes())

@@ -214,7 +214,7 @@ func (inst *instance) Trim() {
 			inst.dropFileCache()
 			inst.files.drop()
 		}
-		inst.templates.Shrink(smallCache)
+		inst.templates.MakeRoomFor(inst.Resident())
 	}()
 }
 

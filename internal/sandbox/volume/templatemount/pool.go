@@ -16,6 +16,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -32,6 +33,8 @@ const (
 	retryAfter = 10 * time.Minute
 	// maxRememberedFailures is how many such templates the pool keeps a note of.
 	maxRememberedFailures = 64
+	// leastCache is what the mounts keep even for a large guest. It is a judgement.
+	leastCache = 32 << 20
 )
 
 // Image is a template's disk. What is written to it is never saved.
@@ -64,6 +67,7 @@ type Config struct {
 type Pool struct {
 	cfg    Config
 	failed *simplelru.LRU[actor.Root, time.Time] // failed says when each template last failed. It is guarded by mu.
+	limit  atomic.Int64                          // limit is set by SetLimit.
 
 	mu     sync.Mutex
 	mounts map[actor.Root]*mount // mounts is guarded by mu, and is nil once the pool is closed.
@@ -242,9 +246,25 @@ func (p *Pool) Cached() (sum int64) {
 	return sum
 }
 
-// Shrink starts to give back cached pages until at most limit bytes are left. Mounts that have no user go first, and
+// SetLimit shrinks the mounts' caches to limit, which is half of the RAM that they share with the guests.
+func (p *Pool) SetLimit(limit int64) {
+	if p != nil {
+		p.limit.Store(limit)
+		p.shrink(limit)
+	}
+}
+
+// MakeRoomFor gives back most of the cached pages, if a guest that holds so many bytes might not fit beside them.
+// For a smaller guest they stay, however short RAM is: the next wakes would only wait to read them again.
+func (p *Pool) MakeRoomFor(guest int64) {
+	if p != nil && guest > p.limit.Load() {
+		p.shrink(leastCache)
+	}
+}
+
+// shrink starts to give back cached pages until at most limit bytes are left. Mounts that have no user go first, and
 // then the caches of the others, the largest first. The pages that guests have mapped stay.
-func (p *Pool) Shrink(limit int64) {
+func (p *Pool) shrink(limit int64) {
 	excess := p.Cached() - limit
 	if excess <= 0 {
 		return

@@ -188,7 +188,7 @@ func TestShrinkLeavesOnlyMappedPages(t *testing.T) {
 	must(t, err)
 	defer unix.Munmap(mapped)
 
-	r.Shrink(0)
+	r.SetLimit(0)
 	await(t, "the eviction has ended", func() bool { return !u.mount.evicting.Load() })
 	before := r.read.Load()
 	cached := r.filesCached()
@@ -200,7 +200,7 @@ func TestShrinkLeavesOnlyMappedPages(t *testing.T) {
 	}
 
 	u.Release()
-	r.Shrink(0)
+	r.SetLimit(0)
 	await(t, "the idle mount is closed", func() bool { return r.open.Load() == 0 })
 }
 
@@ -346,4 +346,20 @@ func TestTheVolumeServersDeathFailsTheUsers(t *testing.T) {
 	}
 	u.Release()
 	r.wantFile(t, r.join(t), "a")
+}
+
+func TestOnlyALargeGuestTakesTheRoomOfTheTemplates(t *testing.T) {
+	const limit = 4 * fileSize
+	r := newRig(t, time.Hour)
+	u := r.join(t)
+	r.wantFile(t, u, "a")
+	r.wantFile(t, u, "b")
+	r.SetLimit(limit)
+	for _, step := range []struct{ guest, filesLeft int64 }{{limit, 2}, {limit + 1, 0}} {
+		r.MakeRoomFor(step.guest)
+		await(t, "any eviction has ended", func() bool { return !u.mount.evicting.Load() })
+		if got := r.filesCached(); got != step.filesLeft {
+			t.Errorf("a guest of %d bytes left %d files cached, want %d", step.guest, got, step.filesLeft)
+		}
+	}
 }
