@@ -229,6 +229,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [eviction](eviction.md): which actor leaves RAM first.
 - [memory-bound](memory-bound.md): keeping a node within `--node-memory`.
 - [priorities](priorities.md): which transfer goes first on the link to the store.
+- [disk-stalls](disk-stalls.md): why large writes reach a disk a piece at a time.
 - [admission](admission.md): which wakes may begin when the link to the store is full.
 - [storms](storms.md): active actors go before a storm.
 - [what-makes-the-tails](what-makes-the-tails.md): three times the refusals, and what makes the other tails.

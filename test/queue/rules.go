@@ -70,19 +70,20 @@ var smokeTests = []string{
 
 // packagesOfOtherFiles has, for paths that begin outside our packages, the packages that count as changed with them.
 var packagesOfOtherFiles = map[string][]string{
-	"Makefile":                 {"cmd/torpor"},
-	"mk/":                      {"cmd/torpor"},
-	"deploy/":                  {"test/ops", "test/release"},
-	"deploy/base/":             {"test/agent"},
-	"deploy/prometheus/":       {"test/monitor"},
-	"examples/":                {"test/examples"},
-	"internal/nodelog/keeper/": {"internal/storage/store/storetest"}, // It is built into bin/weed, which that package starts.
-	"internal/nodelog/wire/":   {"internal/storage/store/storetest"},
-	"third_party/etcd/":        {"internal/registry/server"},
-	"third_party/go/":          {"internal/sandbox/gvisor", "internal/storage/store/storetest"},
-	"third_party/govulncheck/": {"test/vulncheck"},
-	"third_party/gvisor/":      {"internal/sandbox/gvisor"},
-	"third_party/seaweedfs/":   {"internal/storage/store/seaweed", "internal/storage/store/storetest"},
+	"Makefile":                   {"cmd/torpor"},
+	"mk/":                        {"cmd/torpor"},
+	"deploy/":                    {"test/ops", "test/release"},
+	"deploy/base/":               {"test/agent"},
+	"deploy/prometheus/":         {"test/monitor"},
+	"examples/":                  {"test/examples"},
+	"internal/nodelog/keeper/":   {"internal/storage/store/storetest"}, // It is built into bin/weed, which that package starts.
+	"internal/nodelog/wire/":     {"internal/storage/store/storetest"},
+	"internal/support/writeout/": {"internal/storage/store/storetest"},
+	"third_party/etcd/":          {"internal/registry/server"},
+	"third_party/go/":            {"internal/sandbox/gvisor", "internal/storage/store/storetest"},
+	"third_party/govulncheck/":   {"test/vulncheck"},
+	"third_party/gvisor/":        {"internal/sandbox/gvisor"},
+	"third_party/seaweedfs/":     {"internal/storage/store/seaweed", "internal/storage/store/storetest"},
 }
 
 func usesRaceDetector(dir, test string) bool {

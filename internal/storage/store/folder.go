@@ -20,6 +20,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/pagecache"
+	"github.com/torpor-dev/torpor/internal/support/writeout"
 )
 
 // Folder is a Store that keeps one copy of each pack, as the file
@@ -185,7 +186,7 @@ func (f *Folder) publish(path string, data []byte) error {
 	defer tmp.Close()
 	_, err = tmp.Write(data)
 	if err == nil {
-		err = tmp.Sync()
+		err = writeout.Sync(tmp, 0, int64(len(data)))
 	}
 	if err == nil {
 		pagecache.Drop(tmp) // The node has caches of its own, and this keeps the kernel from adding to them.

@@ -9,6 +9,7 @@ import (
 	"container/list"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -57,16 +58,24 @@ type Budget struct {
 	bytes int64
 	// evicting is set while the background eviction runs.
 	evicting bool
+	// behind lists the files with unwritten pages, the first that is due first. writing is set while a call of writeBehind is owed.
+	behind  list.List
+	writing bool
 }
 
 // File is one file's part of a Budget.
 type File struct {
 	budget *Budget
 	drop   func()
+	with   func(use func(*os.File)) // with is set by TrackWritten.
 
 	// Guarded by Budget.mu.
 	place  *list.Element // place is nil while nothing is cached.
 	cached map[int64]struct{}
+	// These are set while the file has unwritten pieces. See behind.go.
+	behind    *list.Element
+	unwritten map[int64]struct{}
+	due       time.Time
 }
 
 // Track adds a file. drop should call Drop on it, if it still exists.
@@ -111,6 +120,7 @@ func (f *File) Gone() {
 	f.budget.mu.Lock()
 	defer f.budget.mu.Unlock()
 	f.budget.bytes -= f.unlistLocked()
+	f.forgetWritesLocked()
 }
 
 func (f *File) bytesLocked() int64 { return int64(len(f.cached)) * granularity }

@@ -1,9 +1,13 @@
 package pagecache
 
 import (
+	"os"
+	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestTheLeastRecentlyUsedIsCooled(t *testing.T) {
@@ -65,5 +69,38 @@ func TestSmallFilesCannotOutrunASlowDisk(t *testing.T) {
 			t.Errorf("wrote %d bytes before it waited, want %d", written, want)
 		}
 		close(disk)
+	})
+}
+
+func TestWritesReachTheDiskBeforeTheKernelWouldSendThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &Budget{Limit: 1 << 30}
+		began := time.Now()
+		writtenAt := make([][]time.Duration, 3)
+		var mu sync.Mutex
+		var files []*File
+		for i := range writtenAt {
+			files = append(files, b.TrackWritten(func(func(*os.File)) {
+				mu.Lock()
+				defer mu.Unlock()
+				writtenAt[i] = append(writtenAt[i], time.Since(began))
+			}))
+		}
+		for _, i := range []int{0, 1, 2, 1} {
+			files[i].Wrote(0, 4<<20)
+			time.Sleep(time.Second)
+		}
+		files[0].Gone()
+		time.Sleep(time.Minute - 4*time.Second)
+		files[2].Wrote(0, 1)
+		files[1].Used(0, 1)
+		time.Sleep(time.Minute)
+
+		mu.Lock()
+		defer mu.Unlock()
+		want := [][]time.Duration{nil, {time.Second + writeAfter}, {2*time.Second + writeAfter, time.Minute + writeAfter}}
+		if !reflect.DeepEqual(writtenAt, want) {
+			t.Errorf("the files were written out at %v, want %v", writtenAt, want)
+		}
 	})
 }

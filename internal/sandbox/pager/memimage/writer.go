@@ -1,6 +1,10 @@
 package memimage
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/torpor-dev/torpor/internal/support/writeout"
+)
 
 // A Writer adds pieces to a file, in place of any that have the same numbers. It is not safe for concurrent use.
 //
@@ -76,7 +80,7 @@ func (w *Writer) Flush() error {
 			f.aead.Seal(data[:0], nonceFor(e.offset), data, nil)
 		}
 	}
-	if _, err := f.file.WriteAt(w.buf[:size], start); err != nil {
+	if err := f.write(w.buf[:size], start); err != nil {
 		f.punch(start, start+size)
 		return fmt.Errorf("write to the image: %w", err)
 	}
@@ -91,6 +95,18 @@ func (w *Writer) Flush() error {
 	}
 	f.bytes += size
 	return nil
+}
+
+// write takes a turn at the disk, which direct I/O reaches at once. An image in RAM has no disk, and is not encrypted.
+func (f *File) write(data []byte, off int64) error {
+	write := func() error {
+		_, err := f.file.WriteAt(data, off)
+		return err
+	}
+	if f.aead == nil {
+		return write()
+	}
+	return writeout.InTurn(f.file, write)
 }
 
 // FreeReplaced gives back the space of the pieces that writers have replaced.

@@ -175,13 +175,13 @@ func (d *Disk) File(id actor.PackID) *File {
 	if d.Off() {
 		return &File{disk: d, id: id, gone: true}
 	}
-	dropFromPageCache := func() {
+	withFile := func(use func(*os.File)) {
 		if file, err := os.Open(d.path(id)); err == nil {
-			pagecache.Drop(file)
+			use(file)
 			file.Close()
 		}
 	}
-	f = &File{disk: d, id: id, warm: d.warm.Track(dropFromPageCache)}
+	f = &File{disk: d, id: id, warm: d.warm.TrackWritten(withFile)}
 	d.files.Add(id, f)
 	if d.owners[id.Owner] == nil {
 		d.owners[id.Owner] = map[actor.PackID]*File{}
@@ -234,7 +234,7 @@ func (f *File) reserveAndWrite(off int, data []byte) {
 		}
 		return n - room + grew
 	})
-	f.warm.Used(int64(off), int64(len(data)))
+	f.warm.Wrote(int64(off), int64(len(data)))
 }
 
 // write returns how much more disk the file takes afterwards.

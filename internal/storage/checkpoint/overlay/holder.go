@@ -149,7 +149,7 @@ func (h *Holder) spill(data []byte, pages []*Page) error {
 			h.Release(pages)
 			return err
 		}
-		warm.Used(pages[start].slot*pageSize, int64(end-start)*pageSize)
+		warm.Wrote(pages[start].slot*pageSize, int64(end-start)*pageSize)
 		start = end
 	}
 	return nil
@@ -174,7 +174,7 @@ func (h *Holder) allocate(pages []*Page) (*parity, *pagecache.File, error) {
 		pagecache.NoReadAhead(file)
 		h.file = file
 		h.parity = newParity(file)
-		h.warm = h.pool.Warm.Track(func() { pagecache.Drop(file) })
+		h.warm = h.pool.Warm.TrackWritten(func(use func(*os.File)) { use(file) })
 	}
 	keep := max(len(h.free)-len(pages), 0)
 	slots := h.free[keep:]
