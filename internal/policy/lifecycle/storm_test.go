@@ -29,3 +29,22 @@ func TestAStormsActorGivesWayBeforeItsSliceIsOver(t *testing.T) {
 		}
 	}
 }
+
+func TestASliceIsLongOnlyIfAllThatWaitAreLongToo(t *testing.T) {
+	t.Parallel()
+	woke := time.Unix(1000, 0)
+	for turn, want := range map[schedule.Turn]time.Duration{
+		{}:                                     Slice,
+		{Shortest: Slice}:                      Slice,
+		{Shortest: 300 * time.Millisecond}:     600 * time.Millisecond,
+		{Shortest: time.Hour}:                  firstSlice,
+		{Shortest: time.Hour, Urgent: true}:    Slice,
+		{Shortest: time.Hour, Outranked: true}: stormSlice,
+	} {
+		f := Facts{Now: woke, WokeAt: woke, HasInstance: true, Inc: &Incarnation{Working: 1}, Turn: turn}
+		f.Turn.Ending = true
+		if f.ShouldPreempt() || f.Alarm.Sub(woke) != want {
+			t.Errorf("with %+v, the slice is %v, want %v", turn, f.Alarm.Sub(woke), want)
+		}
+	}
+}

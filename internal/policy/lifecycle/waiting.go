@@ -15,6 +15,9 @@ const (
 	// On an overloaded node, firstSlice takes its place for work that has just begun, unless the other actor is in the middle of
 	// a stream or a call. Most requests end within it. To slice those would only make them all late, and keep them all in RAM.
 	firstSlice = time.Second
+	// Requests that are alike would all end late if they were sliced. So one that is known to compute for longer than a slice
+	// waits for up to patience times its own length, within firstSlice. journal/overload.md has what that gains.
+	patience = 2
 	// stormSlice takes its place for one of a storm's actors, if the other was active before the storm.
 	stormSlice = 10 * time.Millisecond
 	// A guest that has used up its slice lets others go first that come within demotion.
@@ -124,13 +127,22 @@ func (f *Facts) ShouldPreempt() bool {
 		return true
 	}
 	began := later(f.WokeAt, later(f.Turns.continuedAt, f.Turns.busyAt))
-	if f.Turn.Outranked {
-		return f.ReachedOrSetAlarm(began.Add(stormSlice))
+	return f.ReachedOrSetAlarm(began.Add(f.slice()))
+}
+
+// slice returns how long the guest may compute on a worker that others want.
+func (f *Facts) slice() time.Duration {
+	switch {
+	case f.Turn.Outranked:
+		return stormSlice
+	case f.Turn.Urgent:
+		return Slice
+	case f.Turn.Overloaded && !f.Turns.preempted:
+		return firstSlice
+	case f.Turn.Shortest > Slice:
+		return min(patience*f.Turn.Shortest, firstSlice)
 	}
-	if f.Turns.preempted || f.Turn.Urgent || !f.Turn.Overloaded {
-		return f.ReachedOrSetAlarm(began.Add(Slice))
-	}
-	return f.ReachedOrSetAlarm(began.Add(firstSlice))
+	return Slice
 }
 
 // wantsToContinue is WantsWorker for a stopped guest.

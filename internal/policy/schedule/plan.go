@@ -49,6 +49,8 @@ type tally[K comparable] struct {
 
 	// disk is the bytes that images hold on the node's disk.
 	disk int64
+	// shortest is the least State.Length among the contenders.
+	shortest time.Duration
 	// overdue is set if there is no time for lowering, because a worker or a long queue has long waited for RAM.
 	overdue bool
 }
@@ -281,6 +283,9 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 
 // countContender adds a waiter that lacks nothing but a worker to the tally.
 func (c *tally[K]) countContender(e *entry[K]) {
+	if c.contenders == 0 || e.Length < c.shortest {
+		c.shortest = e.Length
+	}
 	c.contenders++
 	if !e.MayMove {
 		c.insisting++

@@ -156,7 +156,7 @@ func (t *Table[K]) endTurnsInStorm(c *tally[K], coming int) {
 		againstActive += min(c.dormantInsisting, 1)
 	}
 	for i, e := range c.busy {
-		e.turn = Turn{Wanted: true, Urgent: i < c.unblocked-coming}
+		e.turn = Turn{Wanted: true, Urgent: i < c.unblocked-coming, Shortest: c.shortest}
 		if e.Dormant {
 			e.turn.Outranked = i < activeContenders-coming
 			e.turn.Ending = e.turn.Outranked || i < c.insisting-coming

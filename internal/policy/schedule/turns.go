@@ -28,6 +28,8 @@ type Turn struct {
 	Outranked bool
 	// Overloaded is set if more than longLine actors wait for each worker.
 	Overloaded bool
+	// Shortest is the least State.Length among the actors that want the worker.
+	Shortest time.Duration
 	// GiveWay is set if the actor should go to sleep. Only one that has State.MayGiveWay or State.MaySleep set is told that.
 	GiveWay bool
 	// StepAside is set if the actor should stop, and make its Move although it has work to do. It need not have a worker to be told that.
@@ -93,5 +95,6 @@ func (t *Table[K]) endTurns(c *tally[K], coming int) {
 	overloaded := c.contenders > longLine*t.workers
 	for i, e := range c.busy {
 		e.turn = Turn{Wanted: true, Ending: i < c.insisting-coming, Urgent: i < c.unblocked-coming, Overloaded: overloaded}
+		e.turn.Shortest = c.shortest
 	}
 }

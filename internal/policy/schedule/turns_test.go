@@ -130,3 +130,40 @@ func TestOnlyALongLineCountsAsOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyActorHearsOfTheShortestRequestThatWaits(t *testing.T) {
+	table := New(1, 1000, next{})
+	table.Update("busy", State{Wants: true})
+	table.Plan(start)
+	for i, length := range []time.Duration{time.Second, time.Millisecond, 0} {
+		table.Update(fmt.Sprint(i), State{Wants: true, Since: start, Length: length})
+		table.Update(fmt.Sprint("long", i), State{Wants: true, Since: start, Length: time.Hour})
+		table.Plan(start)
+		if got := table.Turn("busy").Shortest; got != length {
+			t.Errorf("the shortest is %v, want %v", got, length)
+		}
+	}
+}
+
+func TestARequestCountsAsLongOnlyIfAllLikeItHaveBeen(t *testing.T) {
+	var lengths Lengths[string]
+	want := func(actor string, least time.Duration, when string) {
+		t.Helper()
+		if got := lengths.Least(actor, "kind"); got != least {
+			t.Errorf("%s, %s is taken to need %v, want %v", when, actor, got, least)
+		}
+	}
+	lengths.Observe("short", "kind", time.Millisecond)
+	for range lengthsKept - 1 {
+		lengths.Observe("long", "kind", time.Second)
+	}
+	want("long", time.Millisecond, "after a short request of its kind")
+	lengths.Observe("long", "kind", time.Second)
+	want("long", time.Second, "after only long ones")
+	want("new", time.Second, "after only long ones")
+	want("short", time.Millisecond, "after its own short one")
+	lengths.Observe("other", "other kind", time.Hour)
+	if got := lengths.Least("other", "other kind"); got != 0 {
+		t.Errorf("after one request of its kind, an actor is taken to need %v", got)
+	}
+}
