@@ -225,6 +225,8 @@ type Inspector interface {
 	AwaitsStore() bool
 	// Stalled returns how long the guest has waited for pages of its memory since the instance started.
 	Stalled() time.Duration
+	// Misses counts the pages and blocks that have been read for the guest since the instance started. Any goroutine may call it.
+	Misses() int64
 	// CPUTime returns the processor time that the guest's processes have used.
 	CPUTime() time.Duration
 	// Output has all that the guest wrote to stdout and stderr before the call, as far as there is room. It may be called after Close.

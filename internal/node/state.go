@@ -98,6 +98,12 @@ func (a *localActor) noteStopped(preempted bool) {
 	a.updateScheduler(schedule.State{})
 }
 
+// noteLoaded follows a stop at the end of the guest's loading. It had no worker to free, and keeps its place in the line for one.
+func (a *localActor) noteLoaded() {
+	a.enter(stopped, running)
+	a.turns.NoteLoaded(time.Now())
+}
+
 // noteContinued follows the end of a stop.
 func (a *localActor) noteContinued() {
 	a.enter(running, stopped)

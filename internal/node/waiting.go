@@ -53,8 +53,9 @@ func (a *localActor) continueGuest(v view) {
 	if since := a.turns.RunnableAt; !since.IsZero() {
 		a.node.cfg.Metrics.QueueSeconds.WithLabelValues("turn").Observe(report.began.Sub(since).Seconds())
 	}
+	sameWake := a.turns.Loaded && a.lastWake.unused
 	a.noteContinued()
-	if v.ReadyForRequest() {
+	if v.ReadyForRequest() && !sameWake {
 		a.recordWake(report)
 	}
 }

@@ -157,6 +157,9 @@ func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracin
 		go func() {
 			defer close(started)
 			newInstance, startErr = a.startInstance(a.scope.In(ctx), rec, template, inc.outbound)
+			if startErr == nil {
+				a.watchLoading(newInstance)
+			}
 		}()
 	}
 

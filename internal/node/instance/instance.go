@@ -54,6 +54,7 @@ type instance struct {
 	image   *checkpoint.Image
 	volume  *volume.Volume
 	files   *fileReader
+	reads   *progress
 	network *network.Network
 	proxy   *headerproxy.Proxy
 	// output holds what the guest has written to its stdout and stderr.

@@ -10,3 +10,6 @@ func (inst *instance) CPUTime() time.Duration { return inst.sandbox.CPUTime() }
 
 // AwaitsStore implements node.Instance.
 func (inst *instance) AwaitsStore() bool { return inst.sandbox.AwaitsStore() }
+
+// Misses implements node.Instance.
+func (inst *instance) Misses() int64 { return inst.sandbox.Stats().Faults + inst.reads.done.Load() }

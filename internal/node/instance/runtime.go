@@ -138,6 +138,7 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	// The volume's reads have no context: only closing the image ends them.
 	stop := context.AfterFunc(ctx, inst.endReads)
 	reads := new(progress)
+	inst.reads = reads
 	mount := sync.OnceValue(func() error { return rt.mountVolume(ctx, inst, spec.Disk, spec.Memory, reads) })
 	inst.files = newFileReader(ctx, image.Disk, spec.Disk, func() (*volume.Volume, error) {
 		err := mount()

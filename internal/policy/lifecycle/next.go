@@ -45,7 +45,7 @@ const (
 	Rest            // Rest keeps such an incarnation, for the next wake.
 	Cut             // Cut begins a checkpoint.
 	CutLocally      // CutLocally makes a cut that is never stored, so that a guest can be lowered before its response has begun.
-	Wake            // Wake runs the actor on the worker that it has been given.
+	Wake            // Wake runs the actor on the worker that it has been given, or to load without one.
 	Continue        // Continue runs a stopped guest on the worker that it has been given.
 	TryElsewhere    // TryElsewhere turns back all requests, because the first has waited too long for a worker.
 	Deliver         // Deliver hands the first request to the guest.
@@ -141,7 +141,7 @@ func (f *Facts) callFor(action Action) bool {
 	case CutLocally:
 		return f.shouldCutLocally()
 	case Wake:
-		return !f.Awake() && f.WantsWorker() && f.Order == schedule.Run
+		return !f.Awake() && f.WantsWorker() && f.mayWake()
 	case Continue:
 		return f.Stopped() && f.WantsWorker() && f.Order == schedule.Run
 	case TryElsewhere:

@@ -46,7 +46,7 @@ func (f *Facts) State() schedule.State {
 	if f.Stopped() {
 		s.Since = f.placeInLine()
 		s.Blocked = !s.Wants && !f.Turns.preempted
-		s.Unblocked = s.Wants && !f.Turns.preempted
+		s.Unblocked = s.Wants && !f.Turns.preempted && !f.Turns.Loaded
 	}
 	return s
 }

@@ -41,6 +41,8 @@ type Turns struct {
 	MayBeBlocked bool
 	// RunnableAt is when a task of a stopped guest got a reason to run. It is zero while none has one.
 	RunnableAt time.Time
+	// Loaded is set if the guest was stopped at the end of its loading.
+	Loaded bool
 	// Aside is the move that lowers a stopped guest, once it has been set aside.
 	Aside schedule.Move
 	// SteppedAside is set if that was done although the guest may have work. LoweredAt is when its lowering ended.
@@ -149,6 +151,9 @@ func (f *Facts) slice() time.Duration {
 func (f *Facts) wantsToContinue() bool {
 	if f.StaysAside() {
 		return false
+	}
+	if f.Turns.Loaded && f.ReadyForRequest() {
+		return true
 	}
 	if f.Busy() || f.IsSettling() {
 		if f.isAside() && (f.LastInput.After(f.Turns.asideAt) || f.Inc.LoweringFailed) {

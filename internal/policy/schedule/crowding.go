@@ -65,7 +65,7 @@ func (e *entry[K]) lowerable() bool { return e.MayStepAside || !e.QuietSince.IsZ
 
 // held is the RAM that an awake actor holds, or has a claim to.
 func (e *entry[K]) held() int64 {
-	if e.hasWorker() || e.ready() {
+	if e.mayRun() || e.ready() {
 		return e.Bytes + e.growth()
 	}
 	return e.Bytes
@@ -229,7 +229,7 @@ func (t *Table[K]) claimantNeedsAll(c *tally[K]) bool {
 func (t *Table[K]) othersAreParked(e *entry[K]) bool {
 	return !slices.ContainsFunc(t.entries, func(other *entry[K]) bool {
 		lowest := other.Rung == Parked || other.Rung == Compressed && !other.lowerable()
-		return other != e && (other.hasWorker() || other.inRAM() && !(other.Awake && lowest))
+		return other != e && (other.mayRun() || other.inRAM() && !(other.Awake && lowest))
 	})
 }
 
@@ -241,7 +241,7 @@ func (t *Table[K]) displaceForClaimant(c *tally[K], now time.Time) {
 		return
 	}
 	lowered := slices.DeleteFunc(slices.Clone(c.waiting), func(other *entry[K]) bool {
-		return other == e || other.hasWorker() || other.ready()
+		return other == e || other.mayRun() || other.ready()
 	})
 	displace(lowered, c.used-c.spare+e.growth()-t.memory)
 }

@@ -110,7 +110,7 @@ func (c *tally[K]) countLadder(e *entry[K]) {
 	case Park:
 		c.disk += e.toPark()
 	case Fill:
-		if e.hasWorker() {
+		if e.mayRun() {
 			c.used += max(e.toFill()-e.growth(), 0)
 		} else {
 			c.used += e.toFill()

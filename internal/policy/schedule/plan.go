@@ -22,6 +22,7 @@ type tally[K comparable] struct {
 	background []*entry[K]
 	crowd[K]
 	overrun[K]
+	stage[K]
 	storm
 
 	// These fields count actors.
@@ -87,6 +88,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.followBacklog(&c, now)
 	t.chooseClaimant(&c, now)
 	unserved, wanted := t.admit(&c, now)
+	t.seatLoaders(&c, now)
 
 	d := demand{wakes: wanted}
 	t.admitFills(&c, &d, unserved, now)
@@ -94,7 +96,8 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.workerFree = c.running < t.workers
 	t.oversubscribed = len(c.busy)+c.stopped > t.workers
 	t.endTurns(&c, len(c.idle))
-	if unserved > 0 || excess > 0 {
+	toYield := unserved + len(c.loaders)
+	if toYield > 0 || excess > 0 {
 		t.rank(c.idle, func(e *entry[K]) float64 {
 			if e.Computing {
 				return 0
@@ -102,8 +105,9 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 			return t.policy.Next(e.key, now).Seconds()
 		})
 		for _, e := range c.idle {
-			if unserved > 0 || excess > 0 {
+			if toYield > 0 || excess > 0 {
 				e.order = Yield
+				toYield--
 				unserved--
 				excess -= e.Bytes
 			}
@@ -133,7 +137,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	return changed
 }
 
-// count makes the tally. It also takes back every order but Run and Fetch.
+// count makes the tally. It also takes back every order but Run, Load and Fetch.
 func (t *Table[K]) count(now time.Time) (c tally[K]) {
 	for _, e := range t.entries {
 		c.used += e.Bytes
@@ -146,6 +150,8 @@ func (t *Table[K]) count(now time.Time) (c tally[K]) {
 		case e.hasWorker():
 			e.order = Run
 			c.countRunning(e, now)
+		case e.order == Load:
+			c.countLoader(e)
 		case e.Awake:
 			e.order = None
 			c.countStopped(e, now)
@@ -185,6 +191,9 @@ func (c *tally[K]) countRunning(e *entry[K], now time.Time) {
 // countStopped adds an actor that is awake without a worker to the tally.
 func (c *tally[K]) countStopped(e *entry[K], now time.Time) {
 	c.stopped++
+	if e.loaded {
+		c.countStaged(e, 1)
+	}
 	if e.ready() {
 		c.used += e.growth()
 	}
@@ -211,8 +220,8 @@ func (t *Table[K]) admitBytes(c *tally[K], now time.Time) {
 	if t.delay <= slowLink {
 		return
 	}
-	ahead := c.running - len(c.idle) // These are in the line for workers, or have one.
-	ready := 0                       // These have their working sets, and are held back.
+	ahead := c.running - len(c.idle) + len(c.loaders) // These are in the line for workers, or have one.
+	ready := 0                                        // These have their working sets, and are held back.
 	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) (heldBack bool) {
 		switch {
 		case e.Awake:
@@ -258,7 +267,7 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 				c.overdue = c.overdue || now.Sub(e.blockedAt) > longWait
 			}
 			overdue := now.Sub(e.Since) > longWait
-			if lacking < c.blocked || overdue && 2*lacking < t.workers || e == c.claimant && e.Awake {
+			if lacking < c.blocked+max(t.stageRoom(c, e), 0) || overdue && 2*lacking < t.workers || e == c.claimant && e.Awake {
 				lacking++
 				wanted += e.growth()
 				if overdue {
@@ -266,8 +275,13 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 					displace(c.waiting[i+1:], c.used-c.spare+wanted-t.memory)
 				}
 			}
-		case c.running < t.workers:
-			t.grant(c, e, now)
+		case c.running < t.workers || t.takeFromLoader(c, e):
+			t.letIn(c, e, now)
+			c.seat(e, now)
+			continue
+		case t.mayEnterStage(c, e):
+			t.letIn(c, e, now)
+			c.addLoader(e)
 			continue
 		default:
 			c.countContender(e)
@@ -309,8 +323,19 @@ func (t *Table[K]) isPassedOver(c *tally[K], e *entry[K]) bool {
 	return c.holdsWakes || c.longBusy > 0 && c.longBusy+e.Expect > t.memory || t.cannotFit(c, e)
 }
 
-// grant gives a waiter a worker.
-func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
+// seat gives an actor a worker.
+func (c *tally[K]) seat(e *entry[K], now time.Time) {
+	e.order = Run
+	e.granted = now
+	c.running++
+	c.busy = append(c.busy, e)
+	if c.inStorm(e) {
+		c.dormantRunning++
+	}
+}
+
+// letIn takes a waiter out of the line, and gives it its RAM.
+func (t *Table[K]) letIn(c *tally[K], e *entry[K], now time.Time) {
 	if e == c.claimant {
 		t.endClaim(c)
 	}
@@ -322,12 +347,12 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 	}
 	t.countTurn(c, e)
 	e.deferred = false
-	e.order = Run
-	e.granted = now
 	e.blockedAt = time.Time{}
 	e.lackedAt = time.Time{}
-	c.running++
-	c.busy = append(c.busy, e)
+	if e.loaded {
+		e.loaded = false
+		c.countStaged(e, -1)
+	}
 	if e.Awake {
 		if !e.ready() { // Otherwise countStopped has counted this.
 			c.used += e.growth()
@@ -335,6 +360,7 @@ func (t *Table[K]) grant(c *tally[K], e *entry[K], now time.Time) {
 		return
 	}
 	e.woken = now
+	e.wakeSince = e.Since
 	t.lastWake = now
 	t.noteWake(now)
 	t.grants = append(t.grants[max(0, len(t.grants)+1-paceSample):], now)
@@ -359,10 +385,13 @@ func (t *Table[K]) fits(c *tally[K], i int) bool {
 	if c.used+c.reservedAgainst(e)+max(e.growth(), 1) <= t.ramFor(c, e) {
 		return true
 	}
-	if e == c.claimant && !e.Awake && c.running == 0 && c.used-e.Bytes <= min(c.aside, t.mostAside()) {
+	if c.running > 0 || len(c.loaders) > 0 {
+		return false
+	}
+	if e == c.claimant && !e.Awake && c.used-e.Bytes <= min(c.aside, t.mostAside()) {
 		return true
 	}
-	return c.running == 0 && c.stopped == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)
+	return c.stopped == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)
 }
 
 // displace frees bytes of RAM by closing the instances of the last waiters in line.

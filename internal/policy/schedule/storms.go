@@ -25,7 +25,7 @@ type storm struct {
 	storming bool
 
 	dormantRunning    int // They have a worker.
-	restoring         int // They have a worker, and their guests have yet to run.
+	restoring         int // Their wakes have begun, and their guests have yet to run.
 	dormantContenders int // They lack nothing but a worker.
 	dormantInsisting  int // They are contenders, and will not try another node.
 	active            int // These are the other actors that are busy on a worker, or want one.
@@ -49,7 +49,7 @@ func (c *tally[K]) inStorm(e *entry[K]) bool { return c.storming && e.Dormant &&
 func (t *Table[K]) countStorm(c *tally[K], now time.Time) {
 	var s storm
 	dormant := 0
-	for _, line := range [...][]*entry[K]{c.busy, c.waiting} {
+	for _, line := range [...][]*entry[K]{c.busy, c.loaders, c.waiting} {
 		for _, e := range line {
 			if !e.Dormant {
 				s.active++
@@ -59,7 +59,7 @@ func (t *Table[K]) countStorm(c *tally[K], now time.Time) {
 			if e.hasWorker() {
 				s.dormantRunning++
 			}
-			if e.hasWorker() && !e.Awake && now.Sub(e.granted) < stuckRestore {
+			if e.mayRun() && !e.Awake && now.Sub(e.woken) < stuckRestore {
 				s.restoring++
 			}
 		}
@@ -130,10 +130,9 @@ func (t *Table[K]) ramFor(c *tally[K], e *entry[K]) int64 {
 	return t.memory
 }
 
-// countTurn notes that an actor has got a worker.
+// countTurn notes that an actor has had its turn in the line.
 func (t *Table[K]) countTurn(c *tally[K], e *entry[K]) {
 	if c.inStorm(e) {
-		c.dormantRunning++
 		t.passes.all = 0
 		if !e.Awake {
 			t.passes.wakes = 0

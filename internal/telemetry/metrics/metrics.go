@@ -100,7 +100,8 @@ func New() *Metrics {
 	m.SavingSeconds = counter("torpor_worker_saving_seconds_total",
 		"Workers' time spent on a cut, waiting for a save, or waiting for the RAM that a save will free.")
 	m.Evictions = counter("torpor_evictions_total", "Sleeping actors whose sandboxes were closed to make room.")
-	m.Stops = counters("torpor_stops_total", "Times that a busy actor gave up its worker, by reason.", "reason", "blocked", "preempted")
+	m.Stops = counters("torpor_stops_total", "Times that a busy actor gave up its worker, by reason.",
+		"reason", "blocked", "preempted", "loaded")
 	m.SetAside = counter("torpor_waiting_lowered_total", "Times that a waiting actor was told to leave RAM.")
 	m.RungWakes = counters("torpor_rung_wakes_total", "Wakes of actors that still had a sandbox, by its rung.",
 		"rung", "frozen", "compressed", "parked")

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
+)
+
+// A wake from packs may load without a worker: see policy/schedule/loading.go. The actor's goroutine can wait for seconds
+// for the registry, while the guest already runs. So another goroutine watches the guest, and stops it if it has no worker
+// when its loading is over. The actor's goroutine hears of that afterwards.
+
+// loading is the first part of an instance's life.
+type loading struct {
+	// cut is set once the guest has answered, sleeps or has been stopped, which ends its loading.
+	cut atomic.Bool
+	// done is closed when the watch has ended. stopped is set before that, if the watch has stopped the guest.
+	done    chan struct{}
+	stopped bool
+}
+
+// watchLoading begins to watch an instance that has just started.
+func (a *localActor) watchLoading(instance Instance) {
+	l := &loading{done: make(chan struct{})}
+	a.loading = l
+	meters := func() lifecycle.Meters {
+		return lifecycle.Meters{At: time.Now(), CPU: instance.CPUTime(), Misses: instance.Misses()}
+	}
+	progress := lifecycle.BeginLoading(meters())
+	a.node.mu.Lock()
+	a.watched = l
+	a.node.mu.Unlock()
+	go func() {
+		defer a.notify()
+		defer close(l.done)
+		for instance.CanStop() && !l.cut.Load() && !progress.Over(meters()) {
+			time.Sleep(lifecycle.LoadingLookEvery)
+		}
+		l.stopped = a.endLoading(l)
+		if l.stopped {
+			_ = instance.Preempt() // The actor's goroutine makes the same call, and deals with its error.
+		}
+	}()
+}
+
+// endLoading tells the scheduler that a guest's loading is over, and reports whether the guest must be stopped.
+func (a *localActor) endLoading(l *loading) (stop bool) {
+	n := a.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if a.watched != l {
+		return false
+	}
+	a.watched = nil
+	n.table.EndLoading(a.uid)
+	if !n.table.HasWorker(a.uid) {
+		n.planLocked()
+	}
+	return !n.table.HasWorker(a.uid)
+}
+
+// followLoading takes note if the watch has stopped the guest.
+func (a *localActor) followLoading() {
+	l := a.loading
+	if l == nil || !closed(l.done) {
+		return
+	}
+	a.loading = nil
+	if !l.stopped || !a.running() {
+		return
+	}
+	if err := a.interruptibly(a.instance.Preempt); err != nil {
+		a.fail(err)
+		return
+	}
+	a.node.cfg.Metrics.Stops.WithLabelValues("loaded").Inc()
+	a.noteLoaded()
+}
+
+// addLoadingLocked adds to a report for the scheduler whether the actor is loading, or would be if it woke.
+func (a *localActor) addLoadingLocked(s *schedule.State) {
+	if l := a.watched; l != nil && (s.Idle || !a.running()) {
+		l.cut.Store(true)
+		if !a.running() {
+			a.watched = nil
+		}
+	}
+	if a.instance != nil {
+		s.Loading = a.watched != nil && !a.booting
+	} else if head := a.mailbox.Head(); head != nil {
+		s.Loading = a.move == nil && head.Value.Record.Head.Build != ""
+	}
+}
