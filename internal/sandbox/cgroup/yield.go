@@ -7,7 +7,8 @@ import (
 
 // A short request makes hundreds of handoffs between threads, and on a busy machine each can wait for the end of some build's time
 // slice. So a guest that computes for long yields: it gets the kernel's idle class, which any other guest preempts at once.
-// It loses nothing while a processor is spare. These values are judgements, and journal/storms.md has what they gain.
+// That is only while processors are short. Otherwise the kernel would take the guest's for an idle one, and leave a spare one unused.
+// These values are judgements, and journal/storms.md has what they gain.
 const (
 	// A group yields once it has used yieldAfter of processor time beyond keptShare of one processor.
 	// It stops yielding as soon as it gets less than that share, so it cannot starve.
@@ -18,6 +19,8 @@ const (
 // Yielder has a group yield to its siblings while it computes for long. It is safe for concurrent use.
 type Yielder struct {
 	group Group
+	// short reports whether processors are short.
+	short func(now time.Time) bool
 
 	mu       sync.Mutex
 	yielding bool
@@ -27,8 +30,11 @@ type Yielder struct {
 	excess   time.Duration // excess is what it has lately used beyond keptShare, up to yieldAfter.
 }
 
+// shortage is shared by all the Yielders of a process, since they have the same processors.
+var shortage shortageMeter
+
 // NewYielder returns the Yielder of a group.
-func NewYielder(g Group) *Yielder { return &Yielder{group: g} }
+func NewYielder(g Group) *Yielder { return &Yielder{group: g, short: shortage.isShort} }
 
 // Settle decides whether the group yields, from all the processor time that it has used by now. Only a group that is running does.
 func (y *Yielder) Settle(used time.Duration, running bool, now time.Time) {
@@ -39,7 +45,7 @@ func (y *Yielder) Settle(used time.Duration, running bool, now time.Time) {
 		y.excess = min(max(y.excess+used-y.used-kept, 0), yieldAfter)
 	}
 	y.at, y.used = now, used
-	y.setLocked(running && y.excused == 0 && y.excess == yieldAfter)
+	y.setLocked(running && y.excused == 0 && y.excess == yieldAfter && y.short(now))
 }
 
 // Excuse keeps the group from yielding until end is called.

@@ -3,6 +3,7 @@ package cgroup
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -13,7 +14,8 @@ func TestAGroupYieldsOnlyWhileItComputesForLongAndIsNotStarved(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(g.CPU, "cpu.idle"), []byte("0"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	y := NewYielder(g)
+	short := true
+	y := &Yielder{group: g, short: func(time.Time) bool { return short }}
 	now, used := time.Now(), time.Hour
 	want := func(idle, when string) {
 		t.Helper()
@@ -40,8 +42,31 @@ func TestAGroupYieldsOnlyWhileItComputesForLongAndIsNotStarved(t *testing.T) {
 	compute(time.Second, true)
 	want("1", "after that")
 
+	short = false
+	compute(100*time.Millisecond, true)
+	want("0", "while processors are spare")
+	short = true
+	compute(100*time.Millisecond, true)
+	want("1", "once they are short again")
+
 	compute(10*time.Millisecond, true)
 	want("0", "when it gets less than its share")
 	compute(100*time.Millisecond, false)
 	want("0", "once it has been stopped")
+}
+
+func TestProcessorsAreShortOnlyIfTheyWereHardlyIdle(t *testing.T) {
+	t.Parallel()
+	before := readIdleness(time.Now())
+	if before.processors != runtime.NumCPU() || before.seconds <= 0 {
+		t.Fatalf("with %d processors, the kernel's counts are %+v", runtime.NumCPU(), before)
+	}
+	for idle, want := range map[float64]bool{0: true, 0.1: true, 0.3: false} {
+		after := before
+		after.at = before.at.Add(time.Second)
+		after.seconds += idle * float64(before.processors)
+		if after.shortSince(before) != want {
+			t.Errorf("processors that were idle for %v of the time are short: %v", idle, !want)
+		}
+	}
 }
