@@ -52,6 +52,8 @@ func (m *move) starts() bool { return m != nil && m.instance == nil }
 type memoryState struct {
 	// partial is set if the instance was restored from packs or unloaded, and has not been filled since. Some of its pages are only there.
 	partial bool
+	// ownPacks is set if the instance was woken from a checkpoint of the actor's own, and not from its template.
+	ownPacks bool
 	// filled is set from a fill until the instance is next lowered.
 	filled bool
 	// costly is set if the instance has run while some of its memory was missing, and is lifecycle.WorthFilling.

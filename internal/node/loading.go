@@ -87,9 +87,5 @@ func (a *localActor) addLoadingLocked(s *schedule.State) {
 			a.watched = nil
 		}
 	}
-	if a.instance != nil {
-		s.Loading = a.watched != nil && !a.booting
-	} else if head := a.mailbox.Head(); head != nil {
-		s.Loading = a.move == nil && head.Value.Record.Head.Build != ""
-	}
+	s.Loading = a.wakesFromOwnPacksLocked() || a.watched != nil && a.memory.ownPacks
 }

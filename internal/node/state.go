@@ -74,7 +74,7 @@ func (a *localActor) adoptInstance(instance Instance, rec actor.Record, template
 	a.memory = memoryState{}
 	fromWarmTemplate := rec.Head.Root.IsZero() && template.Build != ""
 	if restored := rec.Head.Build != "" || fromWarmTemplate; restored {
-		a.memory = memoryState{partial: true, wokeFrom: schedule.Closed}
+		a.memory = memoryState{partial: true, ownPacks: rec.Head.Build != "", wokeFrom: schedule.Closed}
 	}
 }
 

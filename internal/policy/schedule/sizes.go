@@ -9,25 +9,53 @@ const firstGuess = 128 << 20
 // time, or else as much as the larger of its kind lately. The zero value is ready.
 // It is not safe for concurrent use.
 type Sizes[K comparable] struct {
-	actors recent[K, int64]
+	actors recent[K, size]
 	kinds  recent[string, int64]
+	// shares has about the largest part of an earlier size that a kind's wakes from packs have lately needed.
+	shares recent[string, float64]
+}
+
+// size is what an actor held when it was last observed.
+type size struct {
+	bytes     int64
+	fromPacks bool // fromPacks is set if it had been woken from its packs for that work.
 }
 
 // Observe notes what an actor holds, having done its work.
-func (s *Sizes[K]) Observe(k K, kind string, bytes int64) {
-	if s.actors.get(k) != bytes {
-		s.actors.put(k, bytes)
-		s.kinds.put(kind, max(bytes, s.kinds.get(kind)/8*7))
+func (s *Sizes[K]) Observe(k K, kind string, bytes int64) { s.observe(k, kind, size{bytes: bytes}) }
+
+// ObserveFromPacks is Observe for an actor that has not slept since a wake from its own packs.
+func (s *Sizes[K]) ObserveFromPacks(k K, kind string, bytes int64) {
+	if before := s.actors.get(k); before.bytes > 0 && !before.fromPacks {
+		share := min(float64(bytes)/float64(before.bytes), 1)
+		s.shares.put(kind, max(share, cmp.Or(s.shares.get(kind), 1)*7/8))
 	}
+	s.observe(k, kind, size{bytes: bytes, fromPacks: true})
+}
+
+func (s *Sizes[K]) observe(k K, kind string, latest size) {
+	if s.actors.get(k) != latest {
+		s.actors.put(k, latest)
+		s.kinds.put(kind, max(latest.bytes, s.kinds.get(kind)/8*7))
+	}
+}
+
+// ExpectFromPacks is Expect for a wake from the actor's own packs. That loads only what it touches,
+// and not all that the actor came to hold in its boot, or in many requests.
+func (s *Sizes[K]) ExpectFromPacks(k K, kind string) int64 {
+	if last := s.actors.get(k); last.bytes > 0 && !last.fromPacks {
+		return int64(float64(last.bytes) * cmp.Or(s.shares.get(kind), 1))
+	}
+	return s.Expect(k, kind)
 }
 
 // Expect returns how much RAM an actor is likely to take.
 func (s *Sizes[K]) Expect(k K, kind string) int64 {
-	return cmp.Or(s.actors.get(k), s.kinds.get(kind), firstGuess)
+	return cmp.Or(s.actors.get(k).bytes, s.kinds.get(kind), firstGuess)
 }
 
 // Knows reports whether Expect goes by the actor's own past.
-func (s *Sizes[K]) Knows(k K) bool { return s.actors.get(k) != 0 }
+func (s *Sizes[K]) Knows(k K) bool { return s.actors.get(k).bytes != 0 }
 
 // recent is a bounded map. Once young has generation keys, it replaces old, whose keys are forgotten.
 type recent[K comparable, V any] struct{ young, old map[K]V }
