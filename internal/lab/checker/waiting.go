@@ -57,7 +57,11 @@ type stretch struct {
 	actor Actor
 }
 
-// stretchesByNode returns when the answered requests computed. That is before a response begins, so it was on the node that answered.
+// withoutWorker is for how long a guest may compute without a worker, while its wake is loading its pages.
+const withoutWorker = 100 * time.Millisecond
+
+// stretchesByNode returns when the answered requests computed, and needed a worker.
+// That is before a response begins, so it was on the node that answered.
 func stretchesByNode(actors []*actorHistory) map[string][]stretch {
 	byNode := map[string][]stretch{}
 	for _, l := range actors {
@@ -66,9 +70,16 @@ func stretchesByNode(actors []*actorHistory) map[string][]stretch {
 			if n == nil || !n.op.OK() || !l.h.clocksAgree(out.Seen) {
 				continue
 			}
+			var excused time.Duration
+			if n.op.WokeFrom == "disk" || n.op.WokeFrom == "remote" {
+				excused = withoutWorker
+			}
 			for _, s := range out.Ran {
-				inner := Span{Start: s.Start + clockMargin, End: s.End - clockMargin}
-				byNode[n.op.Node] = append(byNode[n.op.Node], stretch{inner, l.actor})
+				inner := Span{Start: s.Start + max(excused, clockMargin), End: s.End - clockMargin}
+				excused -= s.End - s.Start
+				if inner.Start < inner.End {
+					byNode[n.op.Node] = append(byNode[n.op.Node], stretch{inner, l.actor})
+				}
 			}
 		}
 	}

@@ -45,6 +45,17 @@ func (s *story) rival(node string, from Time) {
 	*s = own
 }
 
+// wakingRival is rival on n1, for an actor that was woken for that.
+func (s *story) wakingRival(wokeFrom string, from Time) {
+	s.rival("n1", from)
+	for i := range slices.Backward(s.Ops) {
+		if s.Ops[i].Work.Compute > 0 {
+			s.Ops[i].WokeFrom = wokeFrom
+			return
+		}
+	}
+}
+
 func TestWaiting(t *testing.T) {
 	for name, c := range map[string]struct {
 		want error
@@ -55,6 +66,9 @@ func TestWaiting(t *testing.T) {
 		"one after another":          {nil, func(s *story, _ []*Op) { s.rival("n1", time.Second) }},
 		"at once, on two nodes":      {nil, func(s *story, _ []*Op) { s.rival("n2", 0) }},
 		"at once, on one worker":     {ErrWorkers, func(s *story, _ []*Op) { s.rival("n1", 900*ms) }},
+		"a wake loads beside it":     {nil, func(s *story, _ []*Op) { s.wakingRival("remote", 900*ms) }},
+		"a wake loads for too long":  {ErrWorkers, func(s *story, _ []*Op) { s.wakingRival("disk", 850*ms) }},
+		"a wake has nothing to load": {ErrWorkers, func(s *story, _ []*Op) { s.wakingRival("memory", 900*ms) }},
 		"a call is repeated":         {ErrCalls, func(s *story, _ []*Op) { s.Calls = append(s.Calls, s.Calls[0]) }},
 		"a turn never ends":          {ErrCalls, func(s *story, _ []*Op) { s.Calls = s.Calls[:1] }},
 		"a turn waits for a request": {ErrCalls, func(s *story, _ []*Op) { s.Calls[1].Seen = s.now + time.Hour }},

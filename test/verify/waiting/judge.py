@@ -78,7 +78,12 @@ class Judge:
         for e in self.ops["build"]:
             if e["status"] == 200 and not e["h"].get("replayed") and e["body"]["stretches"]:
                 own = e["body"]["stretches"]
-                stretches[e["h"]["node"]] += [(start + 0.01, end - 0.01, e["actor"]) for start, end in own]
+                # A wake may compute for 100 ms without a worker, while it loads its pages.
+                excused = 0.1 if e["h"].get("woke-from") in ("disk", "remote") else 0
+                for start, end in own:
+                    if end - start > excused:
+                        stretches[e["h"]["node"]].append((start + max(excused, 0.01), end - 0.01, e["actor"]))
+                    excused -= end - start
                 builds[e["h"]["node"]].append((own[0][0], own[-1][1], e["actor"]))
         for node, all_stretches in stretches.items():
             for at, _, _ in all_stretches:
