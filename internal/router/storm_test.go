@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -10,7 +11,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
-// startsInOrder is a runtime that tells which actors it starts.
+// startsInOrder is a runtime that tells which actors it starts, and which it continues for the first time.
 type startsInOrder struct {
 	node.Runtime
 	started chan<- actor.ID
@@ -18,13 +19,27 @@ type startsInOrder struct {
 
 func (rt startsInOrder) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
 	rt.started <- rec.ID
-	return rt.Runtime.Start(ctx, rec, t, gate)
+	instance, err := rt.Runtime.Start(ctx, rec, t, gate)
+	if err != nil || rec.ID == "stuck" {
+		return instance, err
+	}
+	return tellsOfContinue{instance, sync.OnceFunc(func() { rt.started <- rec.ID })}, nil
+}
+
+type tellsOfContinue struct {
+	node.Instance
+	tell func()
+}
+
+func (g tellsOfContinue) Continue() error {
+	g.tell()
+	return g.Instance.Continue()
 }
 
 func TestAnActiveActorGoesBeforeAStormWhichIsAllServed(t *testing.T) {
 	t.Parallel()
 	const storm = 12
-	started := make(chan actor.ID, 3*storm)
+	started := make(chan actor.ID, 5*storm)
 	g := newRig(t, 1, 1, roomy, func(c *node.Config) { c.Runtime = startsInOrder{c.Runtime, started} })
 	var requests []*Request
 	for i := range storm {
@@ -49,6 +64,8 @@ func TestAnActiveActorGoesBeforeAStormWhichIsAllServed(t *testing.T) {
 		results = append(results, g.start(0, req))
 		g.await(func() bool { return g.nodes[0].Report(0).Waiting == len(results) })
 	}
+	g.awaitWaiting(active) // It has loaded without a worker, as has the first of the storm.
+	g.awaitWaiting("storm-0")
 	for len(started) > 0 {
 		<-started
 	}
@@ -57,6 +74,6 @@ func TestAnActiveActorGoesBeforeAStormWhichIsAllServed(t *testing.T) {
 		g.check((<-res).err)
 	}
 	if first := <-started; first != active {
-		t.Errorf("%s was woken before the active actor", first)
+		t.Errorf("%s got a worker, or was woken, before the active actor", first)
 	}
 }
