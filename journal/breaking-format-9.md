@@ -48,7 +48,7 @@ No test was found for a bucket that drops a write (F7), or for the losses that F
 
 ## Left as it is
 
-- A frozen node of format 3 beside an old member is not locked out.
+- A frozen node of format 3 beside an old member is not locked out. [Format 10 mends that](bugs/ADM-4.md).
 - An actor with a damaged ledger cannot be exported, and its fork can.
 - A new `torpor ready` gets 400 from a node of an earlier release.
 

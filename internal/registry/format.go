@@ -51,10 +51,9 @@ func (r *Registry) RaiseFormat(ctx context.Context, self string) (older string, 
 		}
 		raise := &pb.TxnRequest{
 			Compare: when(unchanged(formatKey, revision), empty(before), empty(after)),
-			Success: do(put(formatKey, []byte(strconv.Itoa(actor.Format)))),
-		}
-		if format != 0 { // Otherwise the cluster is new, or is of format 3, which only its members can lock out.
-			raise.Success = append(raise.Success, put(identityKey, []byte(r.identity+logmark.Raised+strconv.Itoa(actor.Format))))
+			// A registry that has no format may be of format 3, and not new. So its identity changes too.
+			Success: do(put(formatKey, []byte(strconv.Itoa(actor.Format))),
+				put(identityKey, []byte(r.identity+logmark.Raised+strconv.Itoa(actor.Format)))),
 		}
 		if _, err := r.txn(ctx, raise); err != nil {
 			return "", fmt.Errorf("record the cluster's format: %w", err)

@@ -102,3 +102,12 @@ func TestARaiseOfTheFormatLocksOutEarlierClientsAndNoOthers(t *testing.T) {
 	must(waiting.Rebuild(ctx, sourceOf(ctx, r, 2)))
 	equal(t, "a client after a rebuild", errors.Is(r.CheckFormat(ctx), ErrReplaced), true)
 }
+
+// Format 3 recorded no format, so its registry looks like a new one.
+func TestTheFirstRecordOfAFormatLocksOutClientsOfFormat3(t *testing.T) {
+	r, ctx := start(t)
+	asOfOld := &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: do(get(clusterKey))}
+	equal(t, "whether an old member serves it before", must(r.pool.txn(ctx, asOfOld)).Succeeded, true)
+	must(r.RaiseFormat(ctx, ann.Node))
+	equal(t, "whether an old member would serve it then", must(r.pool.txn(ctx, asOfOld)).Succeeded, false)
+}

@@ -36,9 +36,11 @@ The design was one interceptor: a member refuses a client that does not name the
 | Change the value on which every transaction of every release is conditional. | Chosen. The raise adds a suffix to the registry's identity, so an old process takes the registry for rebuilt, and stops. |
 
 New clients and members leave the suffix out wherever they use the identity, so store servers do not enrol again, and witnesses keep their points. A client that connected before the raise pays one more round trip, once.
-A cluster of format 3 recorded no format, and cannot be told from a new one, so only the interceptor guards that.
+A cluster of format 3 recorded no format, and cannot be told from a new one. So at first only the interceptor guarded that, and a frozen machine of format 3 served again.
+The two need not be told apart: since format 10, a new cluster's identity gets the suffix too. Format 3 makes its transactions conditional on the same value.
+To wait for every member, as the switch of a rolling upgrade does, would also have cured it, but a start with one dead machine must serve.
 
-    go test ./internal/registry -run LocksOutEarlierClients
+    go test ./internal/registry -run 'LocksOutEarlierClients|LocksOutClientsOfFormat3'
     sudo go test ./test/knownissues -run TestAnOldBuildThatMissedAnUpgradeDoesNotServe
 
 The same start gives checksums to the rows from before format 7. Each member rewrites its own file. To put each key again through the log was rejected, since some keys' versions are counters, and revisions are compared.

@@ -42,7 +42,7 @@ const Room = 8 << 30
 // IdentityKey is the registry's key whose value is random, and new after a rebuild.
 const IdentityKey = "i"
 
-// Raised follows the identity in the value of IdentityKey, and is followed by a format. It is added when a cluster is upgraded.
+// Raised follows the identity in the value of IdentityKey, and is followed by a format. It is added with each record of the format.
 // Each transaction is conditional on that value. So a process of an earlier release stops, as it does after a rebuild, whichever
 // release its member runs.
 const Raised = " raised to "
