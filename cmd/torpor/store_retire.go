@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/daemon/upkeep"
 	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
@@ -97,7 +98,7 @@ func finishRetirement(ctx context.Context, c upkeep.Cluster, name string, accept
 	}
 	st := replica.New(c.Keys, "", newLog())
 	defer st.Close()
-	dialer := peer.NewDialer(c.Keys.TLS(), nodePatience)
+	dialer := peer.NewDialer(registry.RecordCodec{}, c.Keys.TLS(), nodePatience)
 	defer dialer.Close()
 	watching, stop := context.WithCancel(ctx)
 	defer stop()

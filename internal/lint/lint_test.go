@@ -53,7 +53,7 @@ func TestUnsafeIsEasyToFind(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, imported := range file.Imports {
-				if imported.Path.Value == `"unsafe"` && !strings.HasSuffix(name, "_unsafe.go") {
+				if imported.Path.Value == `"unsafe"` && !strings.HasSuffix(name, "_unsafe.go") && !isGenerated(name) {
 					t.Errorf("%s imports unsafe: move that code to a file named *_unsafe.go", path)
 				}
 			}

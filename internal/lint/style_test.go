@@ -24,7 +24,7 @@ func sourceFiles(t *testing.T) (paths []string) {
 			if entry.Name() == "node_modules" {
 				return fs.SkipDir
 			}
-			if strings.HasSuffix(path, ".go") {
+			if strings.HasSuffix(path, ".go") && !isGenerated(path) {
 				paths = append(paths, path)
 			}
 			return nil
@@ -35,6 +35,9 @@ func sourceFiles(t *testing.T) (paths []string) {
 	}
 	return paths
 }
+
+// isGenerated reports whether `make proto` writes a file.
+func isGenerated(path string) bool { return strings.HasSuffix(path, ".pb.go") }
 
 // packedStatement says what is wrong with a statement that does several things. It returns "" for any other node.
 func packedStatement(node ast.Node) string {

@@ -80,8 +80,8 @@ func newRig(t *testing.T, nodes, workers int, tweaks ...func(*node.Config)) *rig
 		}
 		n := node.New(cfg)
 		g.nodes = append(g.nodes, n)
-		server := peer.NewServer(n, etcd.Keys.TLS(), lease, log)
-		dialer := peer.NewDialer(etcd.Keys.TLS(), lease)
+		server := peer.NewServer(n, registry.RecordCodec{}, etcd.Keys.TLS(), lease, log)
+		dialer := peer.NewDialer(registry.RecordCodec{}, etcd.Keys.TLS(), lease)
 		holdings := ShareHoldings(server, dialer)
 		go server.ServeTLS(l, "", "")
 		t.Cleanup(func() {

@@ -83,6 +83,7 @@ var packagesOfOtherFiles = map[string][]string{
 	"third_party/go/":            {"internal/sandbox/gvisor", "internal/storage/store/storetest"},
 	"third_party/govulncheck/":   {"test/vulncheck"},
 	"third_party/gvisor/":        {"internal/sandbox/gvisor"},
+	"third_party/protobuf/":      {"internal/node/peer"},
 	"third_party/seaweedfs/":     {"internal/storage/store/seaweed", "internal/storage/store/storetest"},
 }
 

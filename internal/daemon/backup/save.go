@@ -35,7 +35,7 @@ const (
 func saveHeld(ctx context.Context, from Source, p *Progress) (unsaved []string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	dialer := peer.NewDialer(from.Keys.ResumingTLS(), nodeSilence)
+	dialer := peer.NewDialer(registry.RecordCodec{}, from.Keys.ResumingTLS(), nodeSilence)
 	defer dialer.Close()
 	onlooker := from.Registry.Nodes().Onlooker()
 	through := router.New(router.Config{

@@ -28,6 +28,7 @@ const (
 type Dialer struct {
 	tls   *tls.Config
 	lease time.Duration
+	codec codec
 
 	mu sync.Mutex
 	// transports has one for each address, so that the connection to one node can be closed without breaking a call.
@@ -41,8 +42,8 @@ type Dialer struct {
 }
 
 // NewDialer returns a Dialer for a cluster whose leases last this long.
-func NewDialer(cfg *tls.Config, lease time.Duration) *Dialer {
-	d := &Dialer{tls: cfg, lease: lease, lifelineDialer: &tls.Dialer{Config: cfg.Clone()}}
+func NewDialer(records RecordCodec, cfg *tls.Config, lease time.Duration) *Dialer {
+	d := &Dialer{tls: cfg, lease: lease, codec: codec{records}, lifelineDialer: &tls.Dialer{Config: cfg.Clone()}}
 	d.lifelineDialer.Config.NextProtos = []string{lifelineProtocol}
 	closeIdle := func(_ string, t *http.Transport) { go t.CloseIdleConnections() }
 	d.transports, _ = simplelru.NewLRU(keptConnections, closeIdle) // Only a size below 1 is an error.
@@ -79,7 +80,7 @@ func (d *Dialer) Node(addr string) Node {
 		transport = d.newTransport()
 		d.transports.Add(addr, transport)
 	}
-	return remote{transport, addr}
+	return remote{transport, addr, d.codec}
 }
 
 // Close closes the idle connections.
@@ -107,7 +108,7 @@ func (d *Dialer) newTransport() *http.Transport {
 		ping := func() {
 			ctx, cancel := context.WithTimeout(context.Background(), d.lease)
 			defer cancel()
-			remote{t, addr}.ping(ctx)
+			remote{t, addr, d.codec}.ping(ctx)
 		}
 		onIdle := func() { d.closeUnlessKept(addr, t) }
 		return &watchedConn{Conn: conn, tick: d.lease / silentTicks, ping: ping, onIdle: onIdle}, nil

@@ -67,9 +67,9 @@ func newWire(t *testing.T) *wire {
 		return l
 	}
 	near, far := listen(), listen()
-	w := &wire{Dialer: NewDialer(keys.TLS(), shortLease), addr: near.Addr().String(), hungUp: make(chan struct{}, 8)}
+	w := &wire{Dialer: NewDialer(records, keys.TLS(), shortLease), addr: near.Addr().String(), hungUp: make(chan struct{}, 8)}
 	w.node.ended = make(chan error, 8)
-	server := NewServer(w.node, keys.TLS(), shortLease, slog.New(slog.DiscardHandler))
+	server := NewServer(w.node, records, keys.TLS(), shortLease, slog.New(slog.DiscardHandler))
 	t.Cleanup(func() { server.Close() })
 	go server.ServeTLS(far, "", "")
 	go func() {

@@ -6,7 +6,7 @@ var (
 	// HoldingQuestion asks an actor's directory where that actor was last held. The answer is zero if it does not know.
 	HoldingQuestion = Question[actor.ID, Holding]{"holding"}
 	// HoldingNotice tells an actor's directory where that actor is held. The answer means nothing.
-	HoldingNotice = Question[Holding, bool]{"note-holding"}
+	HoldingNotice = Question[Holding, bool]{"note_holding"}
 )
 
 // Holding is the part of a held actor's record that a call needs. None of it changes during an incarnation.

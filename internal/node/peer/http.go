@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -22,9 +21,9 @@ import (
 // frame is one message of a call's response.
 //
 // Each call is one HTTP/2 stream, so that two nodes share one connection, and a client that goes away resets the stream.
-// The request's body is a gob of the argument, followed by the bytes of Attempt.Upstream. The response is a series of frames.
+// The request's body is the argument, followed by the bytes of Attempt.Upstream. The response is a series of frames.
 type frame struct {
-	// Each frame but the last has one of these: an event of Serve, the result of Load, or the gob of a Question's answer.
+	// Each frame but the last has one of these: an event of Serve, the result of Load, or a Question's encoded answer.
 	Event  *Event
 	Load   Load
 	Answer []byte
@@ -55,8 +54,8 @@ func onlyHTTP2() *http.Protocols {
 }
 
 // NewServer returns a server for n. Run it with ServeTLS and no file names.
-func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger) *http.Server {
-	mux := http.NewServeMux()
+func NewServer(n Node, records RecordCodec, cfg *tls.Config, lease time.Duration, logger *slog.Logger) *http.Server {
+	mux := &methods{http.NewServeMux(), codec{records}}
 	mux.Handle("/", &refuser{log: logger})
 	handle(mux, "serve", func(ctx context.Context, a *Attempt, rest io.Reader, send func(frame) error) error {
 		a.Upstream = rest
@@ -92,23 +91,29 @@ func NewServer(n Node, cfg *tls.Config, lease time.Duration, logger *slog.Logger
 	return s
 }
 
+// methods is the handler of a server.
+type methods struct {
+	*http.ServeMux
+	codec codec
+}
+
 // handle registers one method. fn gets the decoded argument, the rest of the body, and a function that sends a frame.
-func handle[Arg any](mux *http.ServeMux, method string, fn func(context.Context, *Arg, io.Reader, func(frame) error) error) {
+func handle[Arg any](mux *methods, method string, fn func(context.Context, *Arg, io.Reader, func(frame) error) error) {
+	argType := argumentOf(method)
 	mux.HandleFunc("POST "+pathOf(method), func(w http.ResponseWriter, r *http.Request) {
 		if conn, ok := r.Context().Value(watchedConnKey{}).(*watchedConn); ok {
 			conn.beginCall()
 			defer conn.endCall()
 		}
-		body := bufio.NewReader(r.Body) // With a buffered reader, gob reads no further than its message.
+		body := bufio.NewReader(r.Body)
 		var arg Arg
-		if err := gob.NewDecoder(body).Decode(&arg); err != nil {
+		if err := mux.codec.read(body, argType, &arg); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		enc := gob.NewEncoder(w)
 		control := http.NewResponseController(w)
 		err := fn(r.Context(), &arg, body, func(f frame) error {
-			if err := enc.Encode(f); err != nil {
+			if err := mux.codec.write(w, frameType, &f); err != nil {
 				return err
 			}
 			return control.Flush()
@@ -117,7 +122,7 @@ func handle[Arg any](mux *http.ServeMux, method string, fn func(context.Context,
 		if err != nil && !errors.As(err, &end.Error) && !errors.As(err, &end.TurnedBack) {
 			end.Failure = err.Error()
 		}
-		_ = enc.Encode(end) // If this fails, the caller sees a response with no end, and reports that.
+		_ = mux.codec.write(w, frameType, &end) // If this fails, the caller sees a response with no end, and reports that.
 	})
 }
 
@@ -125,6 +130,7 @@ func handle[Arg any](mux *http.ServeMux, method string, fn func(context.Context,
 type remote struct {
 	transport *http.Transport
 	addr      string
+	codec     codec
 }
 
 func (r remote) urlOf(method string) string { return "https://" + r.addr + pathOf(method) }
@@ -163,7 +169,7 @@ func (r remote) Load(ctx context.Context) (load Load, err error) {
 // call sends arg and then rest, which may be nil. It passes every frame of the response but the last to each.
 func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader, each func(frame) error) error {
 	var message bytes.Buffer
-	if err := gob.NewEncoder(&message).Encode(arg); err != nil {
+	if err := r.codec.write(&message, argumentOf(method), arg); err != nil {
 		return fmt.Errorf("%w: %v", ErrUnsent, err)
 	}
 	// A plain reader also keeps net/http from sending the request twice.
@@ -204,10 +210,10 @@ func (r remote) call(ctx context.Context, method string, arg any, rest io.Reader
 
 // readFrames reads a response to its end, and returns the error that its last frame carries.
 func (r remote) readFrames(body io.Reader, each func(frame) error) error {
-	dec := gob.NewDecoder(body)
+	frames := bufio.NewReader(body)
 	for {
 		var f frame
-		if err := dec.Decode(&f); err != nil {
+		if err := r.codec.read(frames, frameType, &f); err != nil {
 			return fmt.Errorf("read from node at %s: %w", r.addr, err)
 		}
 		switch {

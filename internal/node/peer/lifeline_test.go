@@ -67,13 +67,13 @@ func TestOnlyTheEndOfAProcessCountsAsADeath(t *testing.T) {
 				t.Fatal(err)
 			}
 			tapped := tappedListener{port, make(chan *net.TCPConn, 1+portChecks)}
-			server := NewServer(nil, keys.TLS(), time.Minute, slog.New(slog.DiscardHandler))
+			server := NewServer(nil, records, keys.TLS(), time.Minute, slog.New(slog.DiscardHandler))
 			defer server.Close()
 			go server.ServeTLS(tapped, "", "")
 
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			dialer := NewDialer(keys.TLS(), time.Minute)
+			dialer := NewDialer(records, keys.TLS(), time.Minute)
 			line, err := dialer.dialLifeline(ctx, port.Addr().String())
 			if err != nil {
 				t.Fatal(err)
@@ -100,7 +100,7 @@ func TestTheDeathOfAProxyIsNotTakenForTheNodes(t *testing.T) {
 		return port
 	}
 	nodePort, proxyPort := listen(), listen()
-	server := NewServer(nil, keys.TLS(), time.Minute, slog.New(slog.DiscardHandler))
+	server := NewServer(nil, records, keys.TLS(), time.Minute, slog.New(slog.DiscardHandler))
 	defer server.Close()
 	go server.ServeTLS(nodePort, "", "")
 	accepted := make(chan net.Conn, 1)
@@ -123,7 +123,7 @@ func TestTheDeathOfAProxyIsNotTakenForTheNodes(t *testing.T) {
 		}
 	}()
 
-	dialer := NewDialer(keys.TLS(), time.Minute)
+	dialer := NewDialer(records, keys.TLS(), time.Minute)
 	line, err := dialer.dialLifeline(t.Context(), proxyPort.Addr().String())
 	proxyPort.Close()
 	if in := <-accepted; in != nil {

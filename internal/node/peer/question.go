@@ -3,7 +3,6 @@ package peer
 import (
 	"bytes"
 	"context"
-	"encoding/gob"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,7 +13,7 @@ import (
 )
 
 // Question is a call between nodes that is not on the path of a request. Q is its argument, and A is its answer.
-// Only this package can define one, so that Version covers every message.
+// Only this package can define one, and peer.proto has a call of its name.
 type Question[Q, A any] struct{ name string }
 
 var (
@@ -44,13 +43,14 @@ func (q Question[Q, A]) Handle(s *http.Server, answer func(Q) (A, error)) {
 
 // HandleLong is Handle for an answer that takes time. Its context ends if the asker gives up.
 func (q Question[Q, A]) HandleLong(s *http.Server, answer func(context.Context, Q) (A, error)) {
-	handle(s.Handler.(*http.ServeMux), q.name, func(ctx context.Context, arg *Q, _ io.Reader, send func(frame) error) error {
+	mux := s.Handler.(*methods)
+	handle(mux, q.name, func(ctx context.Context, arg *Q, _ io.Reader, send func(frame) error) error {
 		a, err := answer(ctx, *arg)
 		if err != nil {
 			return err
 		}
 		var encoded bytes.Buffer
-		if err := gob.NewEncoder(&encoded).Encode(a); err != nil {
+		if err := mux.codec.write(&encoded, answerOf(q.name), &a); err != nil {
 			return err
 		}
 		return send(frame{Answer: encoded.Bytes()})
@@ -60,7 +60,7 @@ func (q Question[Q, A]) HandleLong(s *http.Server, answer func(context.Context, 
 // Ask puts the question to the node at addr.
 func (q Question[Q, A]) Ask(ctx context.Context, d *Dialer, addr string, arg Q) (answer A, err error) {
 	err = d.Node(addr).(remote).call(ctx, q.name, arg, nil, func(f frame) error {
-		return gob.NewDecoder(bytes.NewReader(f.Answer)).Decode(&answer)
+		return d.codec.read(bytes.NewReader(f.Answer), answerOf(q.name), &answer)
 	})
 	if err != nil {
 		return answer, fmt.Errorf("ask for the %s: %w", q.name, err)

@@ -13,9 +13,9 @@ import (
 
 // Version names the protocol between nodes. Two nodes exchange calls only if their versions are equal.
 //
-// Messages are gobs, and gob matches fields by name. It drops a field that the receiver does not know, and leaves at zero a
-// field that the sender does not know. So after a rename, two programs would misunderstand each other without any error.
-// Raise Version whenever the shape or the meaning of a message changes. TestMessagesMatchTheirVersion notices a new shape.
+// A release keeps the version of the one before, so that an upgrade can roll. It may add fields, calls and constants. It uses those
+// that an older node must heed only once the cluster's format has been raised: see actor.RequireFormat.
+// Only a change to an existing field needs a new version, and then every node must stop. TestMessagesMatchTheirVersion notices that.
 //
 // The version is the first part of each call's path, as in /v1/serve. With a header instead, a node
 // that has no version would ignore it and accept the call. With a path, that node answers 404.

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,101 +12,64 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/torpor-dev/torpor/internal/node/peer/peerpb"
 )
 
-// shapeOf returns one line for each value that gob sends of a type. Gob ignores the names of types and the order of fields.
-func shapeOf(path string, t reflect.Type) []string {
-	for _, custom := range []reflect.Type{reflect.TypeFor[gob.GobEncoder](), reflect.TypeFor[encoding.BinaryMarshaler]()} {
-		if reflect.PointerTo(t).Implements(custom) {
-			return []string{path + " encoded by " + t.String()}
+// describeProtocol lists the calls, the fields of every message, and the numbers of this package's constants.
+func describeProtocol() (lines []string) {
+	typeOf := func(f protoreflect.FieldDescriptor) string {
+		if f.Message() != nil {
+			return string(f.Message().Name())
 		}
+		return f.Kind().String()
 	}
-	switch t.Kind() {
-	case reflect.Pointer:
-		return shapeOf(path, t.Elem())
-	case reflect.Slice:
-		return shapeOf(path+"[]", t.Elem())
-	case reflect.Array:
-		return shapeOf(fmt.Sprintf("%s[%d]", path, t.Len()), t.Elem())
-	case reflect.Map:
-		return append(shapeOf(path+"[key]", t.Key()), shapeOf(path+"[value]", t.Elem())...)
-	case reflect.Struct:
-		var lines []string
-		for field := range t.Fields() {
-			if field.IsExported() {
-				lines = append(lines, shapeOf(path+"."+field.Name, field.Type)...)
+	for i := range calls.Len() {
+		call := calls.Get(i)
+		lines = append(lines, fmt.Sprintf("call %s %s %s", call.Name(), call.Input().Name(), call.Output().Name()))
+	}
+	messages := peerpb.File_peer_proto.Messages()
+	for i := range messages.Len() {
+		message := messages.Get(i)
+		for j := range message.Fields().Len() {
+			f := message.Fields().Get(j)
+			kind := f.Cardinality().String() + " " + typeOf(f)
+			if f.IsMap() {
+				kind = "map " + typeOf(f.MapKey()) + " " + typeOf(f.MapValue())
 			}
+			lines = append(lines, fmt.Sprintf("%s %d %s %s", message.Name(), f.Number(), f.Name(), kind))
 		}
-		return lines
 	}
-	return []string{path + " " + t.Kind().String()}
-}
-
-func (q Question[Q, A]) shape() []string {
-	return append(shapeOf(q.name, reflect.TypeFor[Q]()), shapeOf(q.name+"-answer", reflect.TypeFor[A]())...)
-}
-
-// describeProtocol lists the fields of every message, and the numbers of this package's constants.
-func describeProtocol() []string {
-	lines := slices.Concat(
-		shapeOf("frame", reflect.TypeFor[frame]()),
-		shapeOf("serve", reflect.TypeFor[Attempt]()),
-		shapeOf("drop", reflect.TypeFor[Drop]()),
-		shapeOf("prefetch", reflect.TypeFor[Prefetch]()),
-		shapeOf("drain", reflect.TypeFor[Drain]()),
-		PermitsQuestion.shape(),
-		OutputQuestion.shape(),
-		HeldQuestion.shape(),
-		ReachQuestion.shape(),
-		RelayQuestion.shape(),
-		HoldingQuestion.shape(),
-		HoldingNotice.shape(),
-		ReportQuestion.shape(),
-		OverviewQuestion.shape(),
-		ShortageQuestion.shape(),
-		WakesQuestion.shape(),
-	)
-	lines = append(lines,
-		fmt.Sprintf("constants of Kind %d", []Kind{Call, Pause, Resume, Fork, Reboot, Limit}),
+	return append(lines,
+		fmt.Sprintf("constants of Kind %d", []Kind{Call, Pause, Resume, Fork, Reboot, Limit, Reserve}),
 		fmt.Sprintf("constants of Stage %d", []Stage{Queued, Delivered, Begun, Flowing, HalfClosed}),
 		fmt.Sprintf("constants of Reason %d", []Reason{Stale, Busy, Swamped, Failed, NoBuild, Retired, Damaged}),
 	)
-	slices.Sort(lines)
-	return lines
 }
 
-// The test writes the file of a new version, and never changes that of an existing one.
+// The test adds what is new to the version's file, and never takes a line out of it.
 func TestMessagesMatchTheirVersion(t *testing.T) {
 	file := filepath.Join("testdata", Version+".txt")
-	current := describeProtocol()
 	text, err := os.ReadFile(file)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err := os.WriteFile(file, []byte(strings.Join(current, "\n")+"\n"), 0o644); err != nil {
-			t.Fatal(err)
-		}
-		t.Fatalf("wrote %s for the new version: commit it, and delete the file of the old version", file)
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		t.Fatal(err)
 	}
-	recorded := strings.Split(strings.TrimSpace(string(text)), "\n")
+	recorded := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
+	current := describeProtocol()
 	for _, line := range recorded {
 		if !slices.Contains(current, line) {
-			t.Errorf("removed: %s", line)
+			t.Fatalf("the last release has %q. Put it back, unless no release that can run beside this one uses it: then delete its line", line)
 		}
 	}
-	for _, line := range current {
-		if !slices.Contains(recorded, line) {
-			t.Errorf("added: %s", line)
-		}
-	}
-	if t.Failed() {
-		t.Log("a message between nodes has changed: raise Version in version.go, and say in the changelog that this upgrade cannot roll")
+	if len(current) > len(recorded) {
+		slices.Sort(current)
+		t.Fatalf("added the new fields to %s: commit it (%v)", file, os.WriteFile(file, []byte(strings.Join(current, "\n")+"\n"), 0o644))
 	}
 }
 
@@ -125,13 +86,13 @@ func (n *countingNode) Serve(context.Context, *Attempt, func(Event) error) error
 
 func TestANodeRefusesCallsOfAnotherVersion(t *testing.T) {
 	var attempt bytes.Buffer
-	if err := gob.NewEncoder(&attempt).Encode(Attempt{Counter: 1}); err != nil {
+	if err := (codec{records}).write(&attempt, argumentOf("serve"), Attempt{Counter: 1}); err != nil {
 		t.Fatal(err)
 	}
 	for path, wantInLog := range map[string]string{"/serve": "speaks no version", "/v0/serve": "speaks version v0"} {
 		var log strings.Builder
 		node := new(countingNode)
-		server := NewServer(node, nil, time.Minute, slog.New(slog.NewTextHandler(&log, nil)))
+		server := NewServer(node, records, nil, time.Minute, slog.New(slog.NewTextHandler(&log, nil)))
 		post := func(path string) *http.Response {
 			w := httptest.NewRecorder()
 			server.Handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, bytes.NewReader(attempt.Bytes())))
@@ -166,7 +127,7 @@ func TestACallToAnotherVersionIsUnsent(t *testing.T) {
 		server.EnableHTTP2 = true
 		server.StartTLS()
 		defer server.Close()
-		dialer := NewDialer(&tls.Config{InsecureSkipVerify: true}, time.Minute)
+		dialer := NewDialer(records, &tls.Config{InsecureSkipVerify: true}, time.Minute)
 		defer dialer.Close()
 
 		// The body is larger than a stream's window, so the refusal arrives while it is being sent.
