@@ -18,7 +18,8 @@ import urllib.request
 
 program, rootfs, nodes, mib, files, size, *steps = sys.argv[1:]
 home = pathlib.Path(tempfile.mkdtemp())
-cluster = subprocess.Popen([program, "up", "--dir", home, "--nodes", nodes], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+cluster = subprocess.Popen([program, "up", "--dir", home, "--nodes", nodes, *os.environ.get("UP", "").split()],
+                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 def call(method: str, url: str, body: bytes = b"") -> str:
@@ -66,12 +67,13 @@ try:
     info = json.load(open(home / "cluster.json"))
     env = {**os.environ, "TORPOR_URL": info["routers"][0], "TORPOR_TOKEN": info["token"]}
     guest = pathlib.Path(__file__).with_name("guest.py")
-    subprocess.run([program, "template", "create", "t", "--rootfs", rootfs, "--copy", f"{guest}:/guest.py", "--memory", "2GiB",
+    subprocess.run([program, "template", "create", "t", "--rootfs", rootfs, "--copy", f"{guest}:/guest.py", "--memory", os.environ.get("MEMORY", "2GiB"),
                     "--", "python3", "/guest.py"], env=env, check=True, capture_output=True)
     actor = info["routers"][0] + "/v1/actors/a"
     call("PUT", actor, b'{"template": "t"}')
     step("fill memory", f"/http/fill-memory?{mib}")
     step("fill files", f"/http/fill-files?{files},{size}")
+    subprocess.run(os.environ.get("BEFORE_PAUSE", ""), shell=True)
     step("first pause", "/pause")
     for name in steps:
         if name.startswith("cold:"):

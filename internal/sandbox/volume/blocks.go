@@ -98,13 +98,17 @@ func (r *recorder) ReadAt(p []byte, off int64) error {
 	if sweeper != nil && sweeper.ReadAt(p, off) {
 		return nil // The sweeper counts these pages itself.
 	}
+	evicted := len(r.cached.without([]uint32{uint32(off / blockSize)})) == 0
 	r.cached.set(off, int64(len(p)), true)
 	err := r.Device.ReadAt(p, off)
 	neighbours := r.neighbours.Load()
-	if err == nil && neighbours != nil && neighbours.NoteRead(p, off) && sweeper != nil {
-		sweeper.NoteMiss(off)
+	if err != nil || neighbours == nil {
+		return err
 	}
-	return err
+	if ofFile, asked := neighbours.NoteRead(p, off); sweeper != nil && ofFile && (evicted || !asked) {
+		sweeper.NoteMiss(off, evicted)
+	}
+	return nil
 }
 
 func (r *recorder) WriteAt(p []byte, off int64) error {

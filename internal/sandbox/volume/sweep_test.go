@@ -218,3 +218,24 @@ func TestASweepNeverBringsBackOldContents(t *testing.T) {
 	awaitSweeps(t)
 	tree.read(t, v, 0, 1)
 }
+
+// The files do not fit in the room, and the kernel evicts those that the guest has read, as it does at a guest's limit on memory.
+func TestEvictedFilesAreSweptAgain(t *testing.T) {
+	tree := newFileTree(t)
+	disk := tree.source(64 << 20)
+	v := tree.attach(t, disk)
+	for pass := range 3 {
+		before := disk.sweeps.Load()
+		tree.read(t, v, 0, 1)
+		awaitSweeps(t)
+		if disk.sweeps.Load() == before {
+			t.Fatalf("the pass %d swept nothing", pass)
+		}
+		for i := range treeFiles {
+			f, err := os.Open(in(v, "tree/", i))
+			must(t, err)
+			must(t, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+			f.Close()
+		}
+	}
+}

@@ -84,29 +84,30 @@ func (w *window) ask(block uint32) bool {
 }
 
 // NoteRead is told of each read that the kernel has made. It does not wait.
-// It reports whether the read was of a file's data that nobody foresaw.
-func (n *Neighbours) NoteRead(data []byte, off int64) (missedFile bool) {
+// It reports whether the read was of a file's data, and if so whether the kernel had read it or been told to before.
+func (n *Neighbours) NoteRead(data []byte, off int64) (ofFile, asked bool) {
 	first := uint32(off / blockSize)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.indexLocked(data, first) {
-		return false
+		return false, false
 	}
+	ofFolder := len(data) == blockSize && isFolder(data)
 	w := n.windowLocked(first)
 	if !w.ask(first) {
-		return false
+		return !ofFolder, true
 	}
 	hasRoom := n.bytes < maxNeighbours
 	start := first - first%windowBlocks
-	if len(data) == blockSize && isFolder(data) {
+	if ofFolder {
 		w.folderMisses++
 		if w.folderMisses == folderMisses && hasRoom {
 			go n.readFolders(start)
 		}
-		return false
+		return false, false
 	}
 	if len(data) > smallFile*blockSize || !hasRoom {
-		return true
+		return true, false
 	}
 	if len(w.tables) > 0 {
 		w.fileMisses++
@@ -116,7 +117,7 @@ func (n *Neighbours) NoteRead(data []byte, off int64) (missedFile bool) {
 		go n.readFiles(start, slices.Clone(w.tables[w.searched:]))
 		w.searched = len(w.tables)
 	}
-	return true
+	return true, false
 }
 
 // NoteWrite is told of each write that the kernel has made.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -77,6 +78,8 @@ type burst struct {
 	queued  int64    // queued is about their bytes.
 	near    uint32   // near is the chunk of the latest miss. The sweep goes on from there.
 	workers int
+	// evictions counts the misses of blocks that were believed to be cached. A guest that is at its limit on memory has those.
+	evictions atomic.Int32
 }
 
 // NewSweeper returns a Sweeper that has seen no miss. head is as for NewNeighbours.
@@ -100,8 +103,9 @@ func (s *Sweeper) ReadAt(p []byte, off int64) bool { return s.staging.readAt(p, 
 // NoteWrite must be told of each write and discard, after the device has it and before the kernel hears so.
 func (s *Sweeper) NoteWrite(off, n int64) { s.staging.noteWrite(off, n) }
 
-// NoteMiss is told of each read of a file's data that nobody foresaw. It does not wait.
-func (s *Sweeper) NoteMiss(off int64) {
+// NoteMiss is told of each read of a file's data that nobody foresaw. evicted says that the block was believed to be cached.
+// It does not wait.
+func (s *Sweeper) NoteMiss(off int64, evicted bool) {
 	chunk := uint32(off / blockSize / chunkBlocks)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -110,6 +114,9 @@ func (s *Sweeper) NoteMiss(off int64) {
 	}
 	s.lastMiss = time.Now()
 	b := s.burst
+	if evicted {
+		b.evictions.Add(1)
+	}
 	if b.demand == nil {
 		b.early = append(b.early, chunk)
 		if len(b.early) < burstMisses {
@@ -189,7 +196,13 @@ func (s *Sweeper) makeWay(b *burst) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b.workers--
-	clear(b.demand.misses) // They have been spent. Otherwise a guest that reads at random would have each region evict the last at once.
+	// What was evicted may be chosen again. The misses have been spent, or else a guest that reads at random would have each
+	// region evict the last at once.
+	counts := s.src.OwnCounts(chunkBlocks)
+	for _, chunk := range b.queue {
+		delete(counts, chunk)
+	}
+	b.demand = newDemand(counts)
 	s.hireLocked(b)
 }
 
@@ -202,7 +215,7 @@ func (s *Sweeper) work(b *burst) {
 		}
 		plan := new(Plan)
 		if owners, err := b.owners(); err == nil {
-			plan = s.sweep(chunk, owners)
+			plan = s.sweep(b, chunk, owners)
 		}
 		s.count(plan)
 	}
@@ -212,7 +225,10 @@ func (s *Sweeper) work(b *burst) {
 func (s *Sweeper) take(b *burst) (chunk uint32, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(b.queue) == 0 || s.burst != b || s.bytes+chunkBlocks*blockSize > s.limitLocked() {
+	if s.burst == b && len(b.queue) > 0 && s.bytes+chunkBlocks*blockSize > s.limitLocked() {
+		s.burst = nil // The next one may choose these chunks again.
+	}
+	if len(b.queue) == 0 || s.burst != b {
 		b.queue = nil
 		b.queued = 0
 		b.workers--
@@ -230,8 +246,12 @@ func (s *Sweeper) take(b *burst) (chunk uint32, ok bool) {
 }
 
 // sweep has the kernel read the files and folders of a chunk, and returns what it has asked for.
-func (s *Sweeper) sweep(chunk uint32, owners owners) *Plan {
-	blocks, err := s.src.WithoutTemplate(s.ctx, s.uncached(s.blocksOf(chunk, false)))
+func (s *Sweeper) sweep(b *burst, chunk uint32, owners owners) *Plan {
+	uncached := s.uncached
+	if b.evictions.Load() >= burstMisses/2 {
+		uncached = func(blocks []uint32) []uint32 { return blocks }
+	}
+	blocks, err := s.src.WithoutTemplate(s.ctx, uncached(s.blocksOf(chunk, false)))
 	if err != nil || len(blocks) == 0 {
 		return new(Plan)
 	}
@@ -243,7 +263,7 @@ func (s *Sweeper) sweep(chunk uint32, owners owners) *Plan {
 	if s.src.Sweep(s.ctx, blocks, staged.put) != nil {
 		return new(Plan)
 	}
-	plan := owners.plan(s.uncached(slices.Clone(blocks)), staged.contents) // The guest may have read some meanwhile.
+	plan := owners.plan(uncached(slices.Clone(blocks)), staged.contents) // The guest may have read some meanwhile.
 	staged.offer(blocks, plan)
 	if plan.read(s.cache.Device, s.cache.Folder) == nil { // It fails only if the volume is closed.
 		staged.awaitReads()
