@@ -250,11 +250,8 @@ func (s *save) writeGuest(space *Space, pages []uint32) (err error) {
 	}
 	cold := without(pages, s.child.used[id].Stable())
 	for _, run := range [][]uint32{without(pages, cold), cold} {
-		for part := range slices.Chunk(run, window) {
-			s.prefetch(id, part)
-			if err := s.out.write(id, part, get); err != nil {
-				return err
-			}
+		if err := s.out.writeSlow(id, run, get, func(part []uint32) { s.prefetch(id, part) }); err != nil {
+			return err
 		}
 	}
 	return nil

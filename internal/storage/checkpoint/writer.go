@@ -25,8 +25,13 @@ import (
 const (
 	// uploads is the most packs that one save has on their way to the store.
 	uploads = 6
-	// window is how many pages a save compresses at a time.
+	// window is how many pages a save holds at a time, while it compresses them and adds them to its packs.
 	window = pack.Size / pageSize
+	// prefetchWindows is how far ahead of those it has the disk read the pages that have spilled.
+	prefetchWindows = 2
+	// A save that has passed largeSave caches no more of its packs that the store keeps on this machine. The kernel
+	// could not keep them warm, so they would come no sooner from the cache, and the disk would take each byte twice.
+	largeSave = 64 << 20
 	// A pack of up to smallPack bytes is cached whole, even if the store keeps it on this machine, because its bytes
 	// cost less than the file that its manifest needs anyway.
 	smallPack = 512 << 10
@@ -167,19 +172,22 @@ func (w *writer) seal() {
 	w.open = nil
 	w.free = nil
 	ctx := store.Borrowing(w.ctx, w.borrows)
+	local := w.engine.reader.Local
+	uncached := w.engine.near(b.ID()) || w.bytes > largeSave && local != nil && local(b.ID())
 	w.uploads.Go(func() error {
 		defer w.release(large)
 		if err := context.Cause(w.ctx); err != nil {
 			free()
 			return err
 		}
-		return w.upload(ctx, b, root, free)
+		return w.upload(ctx, b, root, uncached, free)
 	})
 }
 
 // upload puts a pack in the store, and in the disk cache meanwhile. root is zero unless the pack holds the manifest.
+// If uncached is set, the cache takes only the manifest of a large pack.
 // It calls free at the end, unless the cache's disk is stuck with the pack's buffer.
-func (w *writer) upload(ctx context.Context, b *pack.Builder, root actor.Root, free func()) error {
+func (w *writer) upload(ctx context.Context, b *pack.Builder, root actor.Root, uncached bool, free func()) error {
 	data := b.Finish()
 	reader := w.engine.reader
 	var caching sync.WaitGroup
@@ -190,7 +198,7 @@ func (w *writer) upload(ctx context.Context, b *pack.Builder, root actor.Root, f
 		}
 	}()
 	off, n := 0, len(data)
-	if n > smallPack && w.engine.near(b.ID()) {
+	if n > smallPack && uncached {
 		off, n = int(root.Offset), int(root.Length)
 	}
 	if n > 0 {
@@ -223,41 +231,78 @@ type piece struct {
 // write compresses pages and stores them, in the order given. It calls get concurrently for their bytes. Pages of zeros
 // are taken out of the index instead. The error is that of get, or of an upload that has already failed.
 func (w *writer) write(space index.Space, pages []uint32, get func(n uint32) ([]byte, error)) error {
+	return w.writeSlow(space, pages, get, func([]uint32) {})
+}
+
+// writeSlow is write for pages that get may have to read from a disk. It passes them to prefetch some time before.
+//
+// Only one goroutine can add frames to the packs. So while that adds one half of a window, others compress the next.
+func (w *writer) writeSlow(space index.Space, pages []uint32, get func(n uint32) ([]byte, error), prefetch func([]uint32)) error {
 	encode := encodePages
 	if space == index.Patches {
 		encode = encodePatches
 	}
-	for part := range slices.Chunk(pages, window) {
+	var ready, next encoded
+	var encoding errgroup.Group
+	prefetched := 0
+	for start := 0; start < len(pages); start += window / 2 {
 		if err := context.Cause(w.ctx); err != nil {
 			return err
 		}
-		groups := slices.Collect(slices.Chunk(part, pack.FramePages))
-		pieces := make([][]piece, len(groups))
-		zeros := make([][]uint32, len(groups))
-		workers := min(runtime.GOMAXPROCS(0), 8, (len(groups)+1)/2)
-		var g errgroup.Group
-		for first := range workers {
-			g.Go(func() (err error) {
-				buf, free := buffer.Get(pack.FrameSize)
-				defer free()
-				for i := first; i < len(groups) && err == nil; i += workers {
-					pieces[i], zeros[i], err = encode(groups[i], get, buf[:0])
-				}
-				return err
-			})
+		from, to := prefetched, min(start+prefetchWindows*window, len(pages))
+		prefetched = to
+		if start == 0 {
+			prefetch(pages[from:to])
+		} else {
+			encoding.Go(func() error { prefetch(pages[from:to]); return nil })
 		}
-		if err := g.Wait(); err != nil {
+		next.begin(&encoding, pages[start:min(start+window/2, len(pages))], encode, get)
+		w.addEncoded(space, ready)
+		ready = encoded{}
+		if err := encoding.Wait(); err != nil {
 			return err
 		}
-		w.clear(space, slices.Concat(zeros...))
-		for _, p := range slices.Concat(pieces...) {
-			place := w.add(p.body)
-			for slot, n := range p.pages {
-				w.edit.Set(space, n, index.Loc{Place: place, Slot: uint8(slot), Pages: uint8(len(p.pages))})
+		ready, next = next, encoded{}
+	}
+	w.addEncoded(space, ready)
+	return nil
+}
+
+// encoded is some pages that are ready to be stored. Each list has an entry for each pack.FramePages of them.
+type encoded struct {
+	pieces [][]piece
+	zeros  [][]uint32
+}
+
+// An encoder makes the pieces of up to pack.FramePages pages, and lists those that are zeros. It may use buf.
+type encoder func(pages []uint32, get func(uint32) ([]byte, error), buf []byte) (pieces []piece, zeros []uint32, err error)
+
+// begin starts to encode pages, in goroutines of g.
+func (e *encoded) begin(g *errgroup.Group, pages []uint32, encode encoder, get func(uint32) ([]byte, error)) {
+	groups := slices.Collect(slices.Chunk(pages, pack.FramePages))
+	e.pieces = make([][]piece, len(groups))
+	e.zeros = make([][]uint32, len(groups))
+	workers := min(runtime.GOMAXPROCS(0), 8, (len(groups)+1)/2)
+	for first := range workers {
+		g.Go(func() (err error) {
+			buf, free := buffer.Get(pack.FrameSize)
+			defer free()
+			for i := first; i < len(groups) && err == nil; i += workers {
+				e.pieces[i], e.zeros[i], err = encode(groups[i], get, buf[:0])
 			}
+			return err
+		})
+	}
+}
+
+func (w *writer) addEncoded(space index.Space, e encoded) {
+	w.clear(space, slices.Concat(e.zeros...))
+	for _, p := range slices.Concat(e.pieces...) {
+		place := w.add(p.body)
+		for slot, n := range p.pages {
+			w.edit.Set(space, n, index.Loc{Place: place, Slot: uint8(slot), Pages: uint8(len(p.pages))})
 		}
 	}
-	return nil
 }
 
 // clear turns pages into zeros.

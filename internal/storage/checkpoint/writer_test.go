@@ -95,3 +95,26 @@ func TestASaveThatFailsWithAPackOpenGivesBackItsRoom(t *testing.T) {
 		t.Errorf("the room for %d packs is still taken", held)
 	}
 }
+
+func TestALargeSaveCachesOnlyTheFirstOfItsLocalPacks(t *testing.T) {
+	r := newRig(t, 4*largeSave, 0)
+	r.cfg.Local = func(id actor.PackID) bool { return id.Owner == alice }
+	r.restart()
+	want := noise(newRand(1), (largeSave+16*mib)/pageSize)
+	for owner, whole := range map[actor.UID]bool{alice: false, bob: true} {
+		before := r.Stats().CacheBytes
+		im := r.open(owner, actor.Root{})
+		r.write(im.Memory, 0, want)
+		cut := im.Cut()
+		saved, err := cut.Save(t.Context(), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		cut.Committed()
+		grew := r.Stats().CacheBytes - before
+		if !r.Cached(saved.Root) || grew < largeSave/2 || (grew > int64(len(want))) != whole {
+			t.Errorf("owner %v: the cache grew by %d, and has the manifest: %v", owner, grew, r.Cached(saved.Root))
+		}
+		r.expect(r.open(owner, saved.Root).Memory, 0, want)
+	}
+}
