@@ -1,6 +1,26 @@
 package instance
 
-import "sync/atomic"
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
+	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
+)
+
+// sweptDisk counts the bytes that are swept, which never pass a timedDisk.
+type sweptDisk struct {
+	*checkpoint.Space
+	metrics *metrics.Metrics
+}
+
+func (d sweptDisk) Sweep(ctx context.Context, blocks []uint32, fn func(first uint32, data []byte) error) error {
+	loaded := d.metrics.LoadedBytes.WithLabelValues("disk")
+	return d.Space.Sweep(ctx, blocks, func(first uint32, data []byte) error {
+		loaded.Add(float64(len(data)))
+		return fn(first, data)
+	})
+}
 
 // sweepRoom implements readahead.SweepRoom. A guest's swept files may fill half of the RAM that the node has to spare,
 // and no more than the guest could have cached by itself.
