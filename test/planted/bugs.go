@@ -362,8 +362,8 @@ var stepBugs = []bug{
 		step:   "store: the folder syncs a pack",
 		test:   "TestFolderSyncsAPackAndThenItsName",
 		in:     "publish",
-		sound:  `err = tmp.Sync()`,
-		broken: ``,
+		sound:  `err = writeout.Sync(tmp, 0, int64(len(data)))`,
+		broken: `_ = writeout.Piece`,
 	},
 	{
 		promise: 1, name: "folder-never-syncs-a-name",
