@@ -4,11 +4,13 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
 )
 
-// sweptDisk counts the bytes that are swept, which never pass a timedDisk.
+// sweptDisk counts the blocks that are swept, since the kernel's reads of them never reach the disk.
+// Nothing shows which of them the guest goes on to use, so all count as used, and a later fill brings them.
 type sweptDisk struct {
 	*checkpoint.Space
 	metrics *metrics.Metrics
@@ -18,6 +20,11 @@ func (d sweptDisk) Sweep(ctx context.Context, blocks []uint32, fn func(first uin
 	loaded := d.metrics.LoadedBytes.WithLabelValues("disk")
 	return d.Space.Sweep(ctx, blocks, func(first uint32, data []byte) error {
 		loaded.Add(float64(len(data)))
+		used := make([]uint32, len(data)/actor.PageSize)
+		for i := range used {
+			used[i] = first + uint32(i)
+		}
+		d.MarkUsed(used)
 		return fn(first, data)
 	})
 }

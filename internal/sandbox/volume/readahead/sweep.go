@@ -47,7 +47,7 @@ type SweepRoom interface {
 // A Sweeper reads an actor's own files in bulk, ahead of a guest that reads many of them. demand decides which and when.
 //
 // It takes one chunk of the image at a time. It loads the chunk, asks the kernel to read the files and folders that lie there,
-// and answers those reads from its copy. So they cost the image's source nothing more, and do not count as the guest's use.
+// and answers those reads from its copy. So they cost the image's source nothing more.
 type Sweeper struct {
 	ctx    context.Context
 	src    SweepSource
