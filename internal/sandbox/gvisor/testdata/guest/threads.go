@@ -50,6 +50,24 @@ func init() {
 		})
 		return passed.Load()
 	}
+
+	// take-turns has threads count in turn. Each waits by computing, or by making system calls that do not sleep.
+	ops["take-turns"] = func(a args) any {
+		threads := a.int(0)
+		laps := a.int(1)
+		var count atomic.Int64
+		allAtOnce(threads, func(i int) {
+			for lap := range laps {
+				for count.Load() != int64(lap*threads+i) {
+					if a[2] == "calling" {
+						unix.Getppid()
+					}
+				}
+				count.Add(1)
+			}
+		})
+		return count.Load()
+	}
 }
 
 // allAtOnce runs work in so many threads at once, however few processors there are.
