@@ -28,7 +28,7 @@ copy_install() {
 copy_documents() {
 	mkdir -p "$1/deploy"
 	cp -r README.md CHANGELOG.md SECURITY.md LICENSE docs examples "$1/"
-	cp -r deploy/systemd deploy/prometheus "$1/deploy/"
+	cp -r deploy/systemd deploy/udev deploy/prometheus "$1/deploy/"
 }
 
 make_archive() {
@@ -43,6 +43,7 @@ make_package() {
 	copy_install "$root/opt/torpor"
 	copy_documents "$root/usr/share/doc/torpor"
 	install -Dm644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service
+	install -Dm644 -t "$root/usr/lib/udev/rules.d" deploy/udev/*.rules
 	install -Dm755 -t "$root/DEBIAN" deploy/debian/{preinst,prerm}
 	mkdir -p "$root/usr/bin" "$root/usr/share/bash-completion/completions"
 	ln -s ../../opt/torpor/torpor "$root/usr/bin/torpor"
