@@ -51,6 +51,7 @@ func (inst *instance) countFaults() {
 	inst.metrics.FaultSeconds.WithLabelValues("memory").Add((now.FaultTime - last.FaultTime).Seconds())
 	inst.metrics.LoadedBytes.WithLabelValues("memory").Add(float64(now.Faulted - last.Faulted))
 	inst.metrics.LoadedBytes.WithLabelValues("ahead").Add(float64(now.Prefetched - last.Prefetched))
+	inst.metrics.Sweeps.Add(float64(now.Sweeps - last.Sweeps))
 	inst.metrics.ImageBytes.WithLabelValues("written").Add(float64(now.ToImage - last.ToImage))
 	inst.metrics.ImageBytes.WithLabelValues("loaded").Add(float64(now.FromImage - last.FromImage))
 	inst.metrics.ImageBytes.WithLabelValues("lost").Add(float64(now.ImageLost - last.ImageLost))

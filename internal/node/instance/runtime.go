@@ -43,6 +43,8 @@ type Runtime struct {
 	NextRound func() <-chan struct{}
 	// SpareRAM is the bytes of the guests' RAM that nobody holds. Its owner sets it again and again, and sweeps of files take from it.
 	SpareRAM atomic.Int64
+	// ReserveForSweep, if set, is node.Node.ReserveForSweep.
+	ReserveForSweep func(bytes int64) (release func(), ok bool)
 }
 
 // Start implements node.Runtime.
@@ -171,6 +173,8 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		DiskStalled: func() bool { return reads.stalled() || inst.share.Reading() },
 		Template:    func() *os.File { return inst.templateRoot(ctx) },
 		Program:     func() *os.File { return agent },
+
+		ReserveForSweep: rt.ReserveForSweep,
 		Files: func() (root, unlinked *os.File, err error) {
 			if err := mount(); err != nil {
 				return nil, nil, err

@@ -52,6 +52,8 @@ type Options struct {
 	Output io.Writer
 	// DiskStalled, if set, reports whether the volume has kept the guest waiting since it was last asked.
 	DiskStalled func() bool
+	// ReserveForSweep, if set, is pager.Pager.Reserve.
+	ReserveForSweep func(bytes int64) (release func(), ok bool)
 }
 
 const (
@@ -224,6 +226,7 @@ func (s *Sandbox) start(ctx context.Context, o Options, args guestArgs) error {
 	s.tasks.Go(s.copyOutput)
 	s.cpus = o.Spec.CPUs
 	s.diskStalled = o.DiskStalled
+	s.pager.Reserve = o.ReserveForSweep
 	s.maxTasks = args.Tasks
 	s.cores = args.Cores
 	s.limit.Store(args.Memory)

@@ -2,21 +2,13 @@ package pager
 
 import (
 	"context"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"math/bits"
 
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
 
-// A stream from Memory loads pages that the guest may want, in large batches. A fault never waits for such a stream: it
-// loads its page itself, and whichever copy arrives second is left out. journal/streaming.md has the measurements.
-const (
-	// streamBatch is large enough for the pages of one frame, and the frames of one request, to be in the same batch.
-	streamBatch = 16 << 20 / pageSize
-	// streamDepth is how many batches are in flight, so that the processors are not idle while one is planned or ends.
-	streamDepth = 3
-)
+// A stream from Memory loads pages that the guest may want, with one call, so that Memory can read them in its own order.
+// A fault never waits for a stream: it loads its page itself, and whichever copy arrives second is left out.
 
 // A Recaller is a Memory that remembers which pages earlier awake periods used. *checkpoint.Space is one.
 type Recaller interface {
@@ -30,6 +22,17 @@ type Recaller interface {
 // Fill loads all the absent pages that only Memory has, the likeliest first, at the priority of ctx. They do not count as used.
 // The guest may be running. An error does it no harm, since a fault asks again for any page that it needs.
 func (p *Pager) Fill(ctx context.Context) error {
+	recaller, ok := p.memory.(Recaller)
+	if !ok || p.absent.Load() == 0 {
+		return p.fill(ctx, nil)
+	}
+	// The pages of the last list share their frames with the rest of memory, so they come with it.
+	lists := recaller.Recent()
+	return p.fill(ctx, lists[:len(lists)-1])
+}
+
+// fill is Fill, with the sorted lists of pages that go first.
+func (p *Pager) fill(ctx context.Context, first [][]uint32) error {
 	if !p.beginTask() {
 		return p.ctx.Err()
 	}
@@ -38,16 +41,14 @@ func (p *Pager) Fill(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
 
-	if recaller, ok := p.memory.(Recaller); ok && p.absent.Load() > 0 {
-		// The pages of the last list share their frames with the rest of memory, so they come with it.
-		lists := recaller.Recent()
-		if err := p.streamFromMemory(ctx, lists[:len(lists)-1]...); err != nil {
+	for _, pages := range first {
+		if err := p.stream(ctx, pages); err != nil {
 			return err
 		}
 	}
 	// A later round takes the pages that another load had in flight, and failed to get.
 	for pages := p.absentPages(); len(pages) > 0; pages = p.absentPages() {
-		if err := p.streamFromMemory(ctx, pages); err != nil {
+		if err := p.stream(ctx, pages); err != nil {
 			return err
 		}
 		if err := p.awaitLoads(ctx); err != nil {
@@ -103,59 +104,54 @@ func (p *Pager) noteMiss(page uint32, count int) {
 	p.mu.Lock()
 	isInImage := p.blocks.has(page, inImage)
 	p.mu.Unlock()
-	if !ok || isInImage { // The image has a predictor of its own.
+	if isInImage || p.considerSweep(count) || !ok { // The image has a predictor of its own.
 		return
 	}
 	if pages := recaller.Miss(page, count); len(pages) > 0 {
 		// An error is ignored, because a fault will meet it again.
-		p.tasks.Go(func() { _ = p.streamFromMemory(iopriority.With(p.ctx, iopriority.Prefetch), pages) })
+		p.tasks.Go(func() { _ = p.stream(iopriority.With(p.ctx, iopriority.Prefetch), pages) })
 	}
 }
 
-// streamFromMemory loads those pages of some sorted lists that are absent, and that no other load has in flight.
-func (p *Pager) streamFromMemory(ctx context.Context, lists ...[]uint32) error {
-	batches, batchCtx := errgroup.WithContext(ctx)
-	batches.SetLimit(streamDepth)
-	for _, list := range lists {
-		for batch := range slices.Chunk(list, streamBatch) {
-			batches.Go(func() error {
-				if err := batchCtx.Err(); err != nil {
-					return err
-				}
-				pages := p.beginStreaming(batch)
-				if len(pages) == 0 {
-					return nil
-				}
-				defer p.endStreaming(pages)
-				return p.loadFromMemory(batchCtx, pages, &p.prefetched)
-			})
-		}
+// stream loads those of the sorted pages that are absent, and that no other load has in flight.
+func (p *Pager) stream(ctx context.Context, pages []uint32) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
-	return batches.Wait()
+	pages = p.mark(pages, func(b *block) *uint64 { return &b.streaming })
+	if len(pages) == 0 {
+		return nil
+	}
+	defer p.endStreaming(pages)
+	return p.loadFromMemory(ctx, pages, &p.prefetched)
 }
 
-// beginStreaming returns those of the pages that a stream should load, and marks them as streaming.
-func (p *Pager) beginStreaming(batch []uint32) (pages []uint32) {
+// mark returns those of the sorted pages that only Memory has, and that no load has in flight. It adds them to one of
+// their blocks' sets, and tells the sentry to expect them.
+func (p *Pager) mark(pages []uint32, as func(*block) *uint64) (marked []uint32) {
+	marked = make([]uint32, 0, len(pages))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, page := range batch {
-		n := page / blockPages
-		bit := uint64(1) << (page % blockPages)
-		if b := p.blocks.find(n); b != nil && b.absent&^(b.inImage|b.loading|b.streaming)&bit != 0 {
-			b.streaming |= bit
-			p.shared.likely[n].Or(bit)
-			pages = append(pages, page)
+	for n, set := range setsOf(pages) {
+		b := p.blocks.find(n)
+		if b == nil {
+			continue
 		}
+		set &= b.absent &^ (b.inImage | b.loading | b.streaming)
+		*as(b) |= set
+		p.shared.likely[n].Or(set)
+		b.sums.reserve(bits.OnesCount64(b.sums.set | set))
+		marked = appendPages(marked, n, set)
 	}
-	return pages
+	return marked
 }
 
 func (p *Pager) endStreaming(pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, page := range pages {
-		if b := p.blocks.find(page / blockPages); b != nil {
-			b.streaming &^= 1 << (page % blockPages)
+	for n, set := range setsOf(pages) {
+		if b := p.blocks.find(n); b != nil {
+			b.streaming &^= set
 		}
 	}
 	p.arrived.Broadcast()

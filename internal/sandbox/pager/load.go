@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,21 +12,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
 
-const (
-	// prefetchBatch bounds the pages in flight, and so how long a fault can wait behind them.
-	prefetchBatch = 64 << 20 / pageSize
-
-	// A fault that takes longer than slowFault is slow. On a busy host some are. When the bytes come from far away,
-	// nearly all are. The pager takes the bytes to be near while the share of slow faults is below maxSlowShare.
-	slowFault    = time.Millisecond
-	maxSlowShare = 0.4
-
-	// One fault costs as much time as loading pagesPerFaultTime pages in bulk. The pager loads all of memory once a burst
-	// of at least minBurst faults has cost as much as that would. A pause of burstGap ends a burst.
-	pagesPerFaultTime = 32
-	minBurst          = 2500
-	burstGap          = 50 * time.Millisecond
-)
+// maxAwaited is the largest working set whose faults wait for its prefetch. They would wait too long behind a larger one.
+const maxAwaited = 64 << 20 / pageSize
 
 // Restore makes the pages of a page map absent, and starts to prefetch. It
 // comes after Start, and before the sentry's restore.
@@ -58,36 +44,21 @@ func (p *Pager) Restore(pageMap []byte) error {
 	return nil
 }
 
-// prefetch loads the working set, one batch at a time.
-func (p *Pager) prefetch() {
-	set, _ := p.memory.WorkingSet(p.ctx) // Without one, the guest only waits longer.
-	for batch := range slices.Chunk(set, prefetchBatch) {
-		var pages []uint32
-		p.mu.Lock()
-		for _, page := range batch {
-			n := page / blockPages
-			bit := uint64(1) << (page % blockPages)
-			if b := p.blocks.find(n); b != nil && b.absent&^b.loading&bit != 0 {
-				b.loading |= bit
-				p.shared.likely[n].Or(bit)
-				pages = append(pages, page)
-			}
-		}
-		p.mu.Unlock()
-		if !p.prefetchPages(pages) {
-			return
-		}
-	}
-}
-
-// prefetchPages loads pages that are marked as loading. If that fails, a page that the guest does need is asked for
+// prefetch loads the working set, or else all of memory. If that fails, a page that the guest does need is asked for
 // again by its fault.
-func (p *Pager) prefetchPages(pages []uint32) (ok bool) {
+func (p *Pager) prefetch() {
+	if p.considerSweep(0) {
+		return
+	}
+	set, _ := p.memory.WorkingSet(p.ctx) // Without one, the guest only waits longer.
+	if len(set) > maxAwaited {
+		_ = p.stream(p.prefetchCtx, set)
+		return
+	}
+	pages := p.mark(set, func(b *block) *uint64 { return &b.loading })
 	if p.load(p.prefetchCtx, pages, &p.prefetched) != nil {
 		p.endLoading(pages)
-		return false
 	}
-	return true
 }
 
 // endLoading clears the loading mark of pages, whether or not they arrived, and wakes the faults that wait for them.
@@ -116,13 +87,10 @@ func (p *Pager) fault(s, within span, patience time.Duration) error {
 			return err
 		}
 		p.noteMiss(s.start, len(pages))
-		asked := time.Now()
 		if err := p.load(p.ctx, pages, &p.faulted); err != nil {
 			p.endLoading(pages)
 			return fmt.Errorf("load memory at page %d: %w", pages[0], err)
 		}
-		p.noteFaultTime(time.Since(asked))
-		p.fillIfMispredicted(asked)
 	}
 }
 
@@ -165,37 +133,6 @@ func (p *Pager) beginLoading(s, within span, patience time.Duration) (pages []ui
 		pages = appendPages(pages, n, set)
 	}
 	return pages, nil
-}
-
-// noteFaultTime keeps a moving average of the share of slow faults, over about the last 16. That share can only prevent
-// a fill, so counts alone bound what a wake loads.
-func (p *Pager) noteFaultTime(took time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.slowShare -= p.slowShare / 16
-	if took > slowFault {
-		p.slowShare += 1.0 / 16
-	}
-}
-
-// fillIfMispredicted fetches all of memory in the background once prediction has plainly
-// failed, as when a collector walks the heap. It does so only while faults are
-// quick, which says that the bytes are near, and that nobody else is queueing for them.
-func (p *Pager) fillIfMispredicted(now time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now.Sub(p.lastFault) > burstGap {
-		p.burst = 0
-	}
-	p.lastFault = now
-	p.burst++
-	bytesAreNear := p.slowShare < maxSlowShare
-	worthFilling := p.burst >= max(minBurst, p.absent.Load()/pagesPerFaultTime)
-	if !p.filling && bytesAreNear && worthFilling {
-		p.filling = true
-		// An error is ignored, because a fault will meet it again.
-		p.tasks.Go(func() { _ = p.Fill(iopriority.With(p.ctx, iopriority.Prefetch)) })
-	}
 }
 
 // load makes sorted pages present, and adds the bytes to count. The caller has marked them as loading. load clears the

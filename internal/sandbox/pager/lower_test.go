@@ -74,10 +74,20 @@ func TestLoweringAgainstAFullCopy(t *testing.T) {
 	}
 }
 
-func TestUnloadingAgainstAFullCopy(t *testing.T) {
+func TestUnloadingAgainstAFullCopy(t *testing.T) { testUnloading(t, &ram{pages: map[uint32][]byte{}}) }
+
+func TestSweepsAgainstAFullCopy(t *testing.T) {
+	for _, faults := range []int{0, 2} {
+		if s := testUnloading(t, sweepAfter{&ram{pages: map[uint32][]byte{}}, faults}); s.Stats().Sweeps == 0 {
+			t.Errorf("no sweep began after %d faults", faults)
+		}
+	}
+}
+
+func testUnloading(t *testing.T, memory Memory) *sentry {
 	const base, size = 4000, 200
 	random := rand.New(rand.NewPCG(7, 8))
-	s := newSentry(t, &ram{pages: map[uint32][]byte{}}, nil)
+	s := newSentry(t, memory, nil)
 	dirs := []string{"", t.TempDir()}
 	var want [size]byte
 	for range 2000 {
@@ -117,6 +127,7 @@ func TestUnloadingAgainstAFullCopy(t *testing.T) {
 	if stats := s.Stats(); stats.FromImage == stats.Faulted+stats.Prefetched {
 		t.Errorf("nothing was loaded from Memory: %+v", stats)
 	}
+	return s
 }
 
 func TestALateLoadDoesNotFindItsPageAbsentAgain(t *testing.T) {

@@ -18,6 +18,8 @@
 //   - It writes those that are still absent to the file, keeps a digest of each (install.go), and lets the thread go
 //     on.
 //
+// A guest that faults often is given all of its memory at once (sweep.go).
+//
 // The pager writes only to absent pages, so it can load while the guest runs. A page becomes absent again only while
 // the guest is frozen (lower.go). At a save, absent pages are unchanged, holes are zeros, and present pages are
 // compared with their digests (save.go).
@@ -61,6 +63,7 @@ type Memory interface {
 type Stats struct {
 	Faults    int64         // Faults counts the requests for absent pages.
 	FaultTime time.Duration // FaultTime is the sum of their waits.
+	Sweeps    int64         // Sweeps counts the loads of all of memory that the pager has decided on.
 
 	// The other fields are in bytes.
 
@@ -80,6 +83,8 @@ type Pager struct {
 	Processes func() []int
 	// Descriptor, if set before Start, returns a copy of one of the sentry's file descriptors.
 	Descriptor func(theirs int) (ours int, err error)
+	// Reserve, if set before Start, reports whether the node has RAM to spare for a sweep. release follows the sweep.
+	Reserve func(bytes int64) (release func(), ok bool)
 
 	sockets []*os.File      // The sentry's requests arrive on these.
 	shared  *bitmaps        // The sentry maps these too.
@@ -87,6 +92,7 @@ type Pager struct {
 	cancel  context.CancelFunc
 	tasks   sync.WaitGroup // tasks counts the goroutines that Close waits for.
 	image   image
+	sweep   sweepState
 
 	// Save and Lower leave their work here, for the goroutine that gets the sentry's next opSave or opLower.
 	pendingSave  chan func()
@@ -112,7 +118,7 @@ type Pager struct {
 	uncharged atomic.Int64 // uncharged is the bytes that the pager put in the file, and that lowerings have freed.
 
 	// These are the fields of Stats.
-	faults, faultTime, zeroed               atomic.Int64
+	faults, faultTime, sweeps, zeroed       atomic.Int64
 	prefetched, faulted, written, discarded atomic.Int64
 	toImage, fromImage, imageLost           atomic.Int64
 
@@ -126,12 +132,6 @@ type Pager struct {
 	pattern        accessPattern
 	predictor      predictor
 	lowering       bool // lowering is set during a lowering, which counts on the pieces that the image has.
-
-	// fillIfMispredicted goes by these.
-	slowShare float64 // slowShare is the share of recent faults that were slow.
-	burst     int64   // burst counts the faults up to lastFault that came close together.
-	lastFault time.Time
-	filling   bool // filling is set once a burst has started a Fill.
 }
 
 // New returns a pager, and the files that the sentry needs. The caller closes those.
@@ -219,6 +219,7 @@ func (p *Pager) Stats() Stats {
 	return Stats{
 		Faults:     p.faults.Load(),
 		FaultTime:  time.Duration(p.faultTime.Load()),
+		Sweeps:     p.sweeps.Load(),
 		Prefetched: p.prefetched.Load(),
 		Faulted:    p.faulted.Load(),
 		Written:    p.written.Load(),

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -296,41 +295,6 @@ func FuzzPageMap(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestABurstOfQuickFaultsLoadsEverything(t *testing.T) {
-	for name, c := range map[string]struct {
-		gap  time.Duration
-		slow float64
-		want bool
-	}{
-		"burst":   {time.Millisecond, 0, true},
-		"trickle": {2 * burstGap, 0, false},
-		"far":     {time.Millisecond, 1, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const pages = 5000
-			memory := &ram{pages: map[uint32][]byte{}, unknown: true}
-			stored := table{}
-			for page := range uint32(pages) {
-				stored.at(page / blockPages).stored |= 1 << (page % blockPages)
-			}
-			check(t, memory.WriteAt(bytes.Repeat([]byte{1}, pages*pageSize), 0))
-			s := newSentry(t, memory, stored.encode())
-			s.slowShare = c.slow
-			for i, now := 0, time.Now(); i < minBurst; i++ {
-				s.fillIfMispredicted(now.Add(time.Duration(i) * c.gap))
-			}
-			if s.filling != c.want {
-				t.Fatalf("filling is %v", s.filling)
-			}
-			for deadline := time.Now().Add(time.Minute); c.want && s.absent.Load() > 0; time.Sleep(time.Millisecond) {
-				if time.Now().After(deadline) {
-					t.Fatalf("%d pages never came", s.absent.Load())
-				}
-			}
-		})
-	}
 }
 
 // The pager is part of the node, and not of a sandbox build. After an upgrade it

@@ -34,7 +34,7 @@ type block struct {
 	restored  uint64 // These were stored at the restore, or have been lowered since.
 	absent    uint64 // These are yet to be written to the memory file.
 	loading   uint64 // Exactly one load is fetching each of these. The bit stays set until that load has ended.
-	streaming uint64 // A stream from Memory is fetching these, and perhaps a fault too. The bit stays set until its batch has ended.
+	streaming uint64 // A stream from Memory is fetching these, and perhaps a fault too. The bit stays set until that stream has ended.
 	writing   uint64 // These are absent, and an install is writing them. Only that install may make them present.
 	inImage   uint64 // These are absent, and the image has them.
 	used      uint64 // These are known to have been used, whatever the cold bitmap says.
@@ -79,6 +79,9 @@ func (d *digests) put(i int, sum digest) {
 	d.list = slices.Insert(d.list, d.position(i), sum)
 	d.set |= 1 << i
 }
+
+// reserve makes room for so many digests in all.
+func (d *digests) reserve(count int) { d.list = slices.Grow(d.list, count-len(d.list)) }
 
 // keepOnly forgets the digests of the pages that are not in a set.
 func (d *digests) keepOnly(set uint64) {
@@ -185,6 +188,22 @@ func appendPages(pages []uint32, n uint32, set uint64) []uint32 {
 		pages = append(pages, n*blockPages+uint32(bits.TrailingZeros64(set)))
 	}
 	return pages
+}
+
+// setsOf yields the number of each block that has some of the sorted pages, and the set of those.
+func setsOf(pages []uint32) iter.Seq2[uint32, uint64] {
+	return func(yield func(n uint32, set uint64) bool) {
+		var set uint64
+		for i, page := range pages {
+			set |= 1 << (page % blockPages)
+			if i+1 == len(pages) || pages[i+1]/blockPages != page/blockPages {
+				if !yield(page/blockPages, set) {
+					return
+				}
+				set = 0
+			}
+		}
+	}
 }
 
 // span is the pages [start, end).

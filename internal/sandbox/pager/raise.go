@@ -34,12 +34,15 @@ func threadsFor(ctx context.Context, most int) int {
 // Wake comes before a frozen guest runs. If the guest has been lowered, it starts to bring pages back. It does not wait for them.
 func (p *Pager) Wake() {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.predictor.asleep {
-		return
-	}
+	wasLowered := p.predictor.asleep
 	p.predictor.asleep = false
-	p.streamImageLocked(p.predictor.firstScope(), threadsFor(p.ctx, streamThreads))
+	if wasLowered {
+		p.streamImageLocked(p.predictor.firstScope(), threadsFor(p.ctx, streamThreads))
+	}
+	p.mu.Unlock()
+	if wasLowered && p.absent.Load() > p.lowered.Load() {
+		p.considerSweep(0)
+	}
 }
 
 // noteFaultLocked tells the predictor of the pieces that a fault is about to load, in order, and widens the stream if

@@ -37,6 +37,7 @@ const (
 // for Restore. save makes the sentry save, and alongside runs while the pages
 // are compared. After an error, the next Save writes what this one did not.
 func (p *Pager) Save(save, alongside func() error) (pageMap []byte, err error) {
+	p.endSweep()
 	done := make(chan error, 1)
 	p.pendingSave <- func() {
 		other := make(chan error, 1)

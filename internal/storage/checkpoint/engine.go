@@ -24,6 +24,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +53,8 @@ type Config struct {
 	Key        *Key
 	Dir        string // Dir holds the disk cache, and the unsaved pages that do not fit in RAM.
 	CacheBytes int64  // CacheBytes bounds the disk cache. With 0 there is none.
-	// MemoryBytes bounds what the engine keeps in RAM. PackMemory of it is for the packs that are being saved.
+	// MemoryBytes bounds what the engine keeps in RAM. PackMemory of it is for the packs that are being saved, and up to
+	// an eighth for sweeps.
 	// Half of the rest is for unsaved pages. The other half is for cached frames, and for those on their way to the disk cache.
 	// The default is 256 MiB.
 	MemoryBytes int64
@@ -79,15 +81,16 @@ func PackMemory(memoryBytes int64) int64 { return min(memoryBytes/4, 32*pack.Siz
 
 // Engine opens checkpoints, through the node's caches.
 type Engine struct {
-	reader   *fetch.Reader
-	unsaved  *overlay.Pool
-	ramLimit int64                   // ramLimit bounds the cached frames, and also the unsaved pages in RAM.
-	near     func(actor.PackID) bool // near reports whether the store's copy of a pack is as quick as a cached one.
-	log      *slog.Logger
-	stored   atomic.Int64 // stored counts for Stats.Stored.
-	copied   atomic.Int64 // copied counts for Stats.Compacted.
-	retrying retryTurn
-	claims   claims
+	reader     *fetch.Reader
+	unsaved    *overlay.Pool
+	ramLimit   int64                   // ramLimit bounds the cached frames, and also the unsaved pages in RAM.
+	near       func(actor.PackID) bool // near reports whether the store's copy of a pack is as quick as a cached one.
+	log        *slog.Logger
+	processors int          // processors is how many a sweep can use.
+	stored     atomic.Int64 // stored counts for Stats.Stored.
+	copied     atomic.Int64 // copied counts for Stats.Compacted.
+	retrying   retryTurn
+	claims     claims
 	// largePacks has a value for each pack that holds one of packBuffers. All saves share its capacity.
 	largePacks chan struct{}
 	keepBuild  func(ctx context.Context, build string) error // keepBuild is Config.KeepBuild.
@@ -104,7 +107,11 @@ func NewEngine(cfg Config) (*Engine, error) {
 	}
 	log := cmp.Or(cfg.Log, slog.Default())
 	memory := cmp.Or(cfg.MemoryBytes, defaultMemory)
-	half := (memory - PackMemory(memory)) / 2
+	var sweepMemory int64
+	if _, direct := cfg.Store.(store.DirectReader); direct && cfg.Local != nil {
+		sweepMemory = fetch.SweepMemory(memory)
+	}
+	half := (memory - PackMemory(memory) - sweepMemory) / 2
 	spill := filepath.Join(cfg.Dir, "spill")
 	if err := errors.Join(os.RemoveAll(spill), os.MkdirAll(spill, 0o700)); err != nil {
 		log.Warn("unsaved pages have nowhere to spill", "error", err)
@@ -119,7 +126,14 @@ func NewEngine(cfg Config) (*Engine, error) {
 		log:      log,
 
 		largePacks: make(chan struct{}, max(PackMemory(memory)/pack.Size, minLargePacks)),
+		processors: runtime.GOMAXPROCS(0),
 		keepBuild:  cfg.KeepBuild,
+	}
+	if sweepMemory > 0 {
+		if err := e.reader.AllowSweeps(sweepMemory); err != nil {
+			disk.Close()
+			return nil, fmt.Errorf("make the buffers for sweeps: %w", err)
+		}
 	}
 	e.reader.Cold = cfg.Cold
 	e.reader.Local = cfg.Local

@@ -34,8 +34,3 @@ func (s *Space) WithoutTemplate(ctx context.Context, pages []uint32) (rest []uin
 	})
 	return rest, err
 }
-
-// Sweep is like Load, for many pages that are read only once.
-func (s *Space) Sweep(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
-	return s.Load(ctx, pages, fn)
-}

@@ -154,8 +154,13 @@ func (s *storedCheckpoint) readFlips(ctx context.Context, pages []uint32) (map[u
 	return byPage, err
 }
 
-// readForGuest is readPages for a guest, whose memory has its patches applied.
-func (s *storedCheckpoint) readForGuest(ctx context.Context, space index.Space, pages []uint32, fn func([]page) error) error {
+// readForGuest is readPages for a guest, or a sweep. Memory has its patches applied.
+func (s *storedCheckpoint) readForGuest(ctx context.Context, space index.Space, pages []uint32, sweep bool,
+	fn func([]page) error) error {
+	read := s.readFew
+	if sweep {
+		read = s.sweep
+	}
 	var patched []uint32
 	for _, n := range pages {
 		if space == index.Memory && s.index.Has(index.Patches, n) {
@@ -163,11 +168,15 @@ func (s *storedCheckpoint) readForGuest(ctx context.Context, space index.Space, 
 		}
 	}
 	if len(patched) == 0 {
-		return s.readPages(ctx, space, pages, forGuest, fn)
+		return read(ctx, space, pages, fn)
 	}
 	awaitFlips := sync.OnceValues(func() (map[uint32][]flip, error) { return s.readFlips(ctx, patched) })
-	go awaitFlips()
-	err := s.readPages(ctx, space, pages, forGuest, func(batch []page) error {
+	if !sweep {
+		go awaitFlips()
+	} else if _, err := awaitFlips(); err != nil { // A sweep must not wait for them while it holds the node's buffers.
+		return err
+	}
+	err := read(ctx, space, pages, func(batch []page) error {
 		var bases []*page
 		for i, p := range batch {
 			if _, found := slices.BinarySearch(patched, p.n); found {

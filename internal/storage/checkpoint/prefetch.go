@@ -114,7 +114,7 @@ func (e *Engine) Fetch(ctx context.Context, owner actor.UID, from actor.Root) er
 	defer context.AfterFunc(ctx, im.Close)()
 	pages, err := im.Memory.WorkingSet(ctx)
 	if err == nil {
-		err = im.Memory.load(iopriority.With(ctx, iopriority.Prefetch), pages, func([]page) error { return nil })
+		err = im.Memory.load(iopriority.With(ctx, iopriority.Prefetch), pages, false, func([]page) error { return nil })
 	}
 	<-im.prefetched
 	return err

@@ -290,7 +290,7 @@ func (r *rewriting) pace() error {
 func (r *rewriting) read(from *storedCheckpoint, space index.Space, pages []uint32) (map[uint32][]byte, error) {
 	var mu sync.Mutex
 	got := make(map[uint32][]byte, len(pages))
-	err := from.readForGuest(r.out.ctx, space, pages, func(batch []page) error {
+	err := from.readForGuest(r.out.ctx, space, pages, false, func(batch []page) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, p := range batch {

@@ -57,7 +57,7 @@ func (s *Space) ReadAt(p []byte, off int64) error {
 	pages := pageRange(first, len(p)/pageSize)
 	s.tracker.MarkRead(slices.Clone(pages))
 	clear(p)
-	return s.load(s.im.life, pages, func(batch []page) error {
+	return s.load(s.im.life, pages, false, func(batch []page) error {
 		for _, got := range batch {
 			copy(p[int(got.n-first)*pageSize:], got.data)
 		}
@@ -67,8 +67,18 @@ func (s *Space) ReadAt(p []byte, off int64) error {
 
 // Load fetches sorted pages in parallel, and calls fn, concurrently, with runs of them as they arrive. It passes each
 // page once, and leaves out pages of zeros. data is valid only during the call, and fn must not change it.
+// Many pages of memory are swept.
 func (s *Space) Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
-	return s.load(ctx, pages, func(batch []page) error {
+	return s.loadRuns(ctx, pages, s.id == index.Memory && len(pages) >= sweepPages, fn)
+}
+
+// Sweep is Load for many pages that are needed only once. It is much quicker, but leaves few of them in the caches.
+func (s *Space) Sweep(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
+	return s.loadRuns(ctx, pages, true, fn)
+}
+
+func (s *Space) loadRuns(ctx context.Context, pages []uint32, sweep bool, fn func(first uint32, data []byte) error) error {
+	return s.load(ctx, pages, sweep, func(batch []page) error {
 		buf, free := runBuffers.Get()
 		defer free()
 		for len(batch) > 0 {
@@ -106,7 +116,7 @@ func joinPages(run []page, buf []byte) []byte {
 }
 
 // load passes each of the pages that is not zeros to fn, once.
-func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error) error {
+func (s *Space) load(ctx context.Context, pages []uint32, sweep bool, fn func([]page) error) error {
 	var parent *storedCheckpoint
 	var stored []uint32
 	for part := range slices.Chunk(pages, 1024) {
@@ -127,7 +137,7 @@ func (s *Space) load(ctx context.Context, pages []uint32, fn func([]page) error)
 	err := s.im.read(ctx, parent, func(ctx context.Context, from *storedCheckpoint) error {
 		var mu sync.Mutex
 		var done []uint32
-		err := from.readForGuest(ctx, s.id, stored, func(batch []page) error {
+		err := from.readForGuest(ctx, s.id, stored, sweep, func(batch []page) error {
 			if err := fn(batch); err != nil {
 				return callerError{err}
 			}

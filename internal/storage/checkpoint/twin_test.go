@@ -216,16 +216,19 @@ func (h *history) compare() {
 		if !slices.Equal(pages, slices.Sorted(maps.Keys(want))) {
 			h.Fatalf("the extents of space %d cover %d pages, and the twin has %d", i, len(pages), len(want))
 		}
-		var loaded atomic.Int64
-		h.must(h.space(i).Load(ctx, pages, func(first uint32, data []byte) error {
-			loaded.Add(int64(len(data) / pageSize))
-			if !bytes.Equal(data, h.expected(i, first, len(data)/pageSize)) {
-				return fmt.Errorf("the run at page %d of space %d is wrong", first, i)
+		for _, load := range []func(context.Context, []uint32, func(uint32, []byte) error) error{h.space(i).Load, h.space(i).Sweep} {
+			var loaded atomic.Int64
+			h.must(load(ctx, pages, func(first uint32, data []byte) error {
+				loaded.Add(int64(len(data) / pageSize))
+				if !bytes.Equal(data, h.expected(i, first, len(data)/pageSize)) {
+					return fmt.Errorf("the run at page %d of space %d is wrong", first, i)
+				}
+				return nil
+			}))
+			if int(loaded.Load()) != len(pages) {
+				h.Fatalf("loaded %d pages of %d", loaded.Load(), len(pages))
 			}
-			return nil
-		}))
-		if int(loaded.Load()) != len(pages) {
-			h.Fatalf("loaded %d pages of %d", loaded.Load(), len(pages))
+			pages = slices.DeleteFunc(pages, func(n uint32) bool { return n%37 == 0 }) // The sweep must leave these out.
 		}
 	}
 	state, build, err := h.im.Kernel(ctx)
@@ -268,7 +271,11 @@ func testHistories(t *testing.T, source actor.UID, count int) {
 			// The sizes of the caches must not matter.
 			cacheBytes := []int64{0, 3 * mib, 256 * mib}[seed%3]
 			memoryBytes := []int64{64 << 10, 2 * mib, 8 * mib, 256 * mib}[seed%4]
-			h := newHistory(newRig(t, cacheBytes, memoryBytes), newRand(seed), source)
+			r := newRig(t, cacheBytes, memoryBytes)
+			if seed%8 == 3 {
+				r.makeLocal()
+			}
+			h := newHistory(r, newRand(seed), source)
 			template := h.root
 			for range 60 {
 				h.steps(8)

@@ -33,7 +33,7 @@ func ReadPast(path string, off, n int) ([]byte, error) {
 
 // ReadPastWith is ReadPast for the file that open opens.
 func ReadPastWith(open func(flags int) (*os.File, error), off, n int) ([]byte, error) {
-	data, err := readDirect(open, off, n)
+	data, err := ReadInto(open, aligned(covering(off, n)), off, n)
 	if !errors.Is(err, unix.EINVAL) {
 		return data, err
 	}
@@ -50,14 +50,20 @@ func ReadPastWith(open func(flags int) (*os.File, error), off, n int) ([]byte, e
 	return data, err
 }
 
-func readDirect(open func(flags int) (*os.File, error), off, n int) ([]byte, error) {
+// covering returns the length of the sectors that hold n bytes at off.
+func covering(off, n int) int { return (off%sector + n + sector - 1) / sector * sector }
+
+// ReadInto returns n bytes of the file that open opens, as a part of buf. It fails on a file system that has no direct I/O.
+//
+// Preconditions: buf begins at a page, and has room for the whole pages that hold the bytes.
+func ReadInto(open func(flags int) (*os.File, error), buf []byte, off, n int) ([]byte, error) {
 	file, err := open(unix.O_RDONLY | unix.O_DIRECT)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	skip := off % sector
-	buf := aligned((skip + n + sector - 1) / sector * sector)
+	buf = buf[:covering(off, n)]
 	for got := 0; got < skip+n; {
 		more, err := unix.Pread(int(file.Fd()), buf[got:], int64(off-skip+got))
 		switch {

@@ -23,6 +23,7 @@ type Metrics struct {
 	FaultSeconds   *prometheus.CounterVec
 	LoadedBytes    *prometheus.CounterVec
 	ImageBytes     *prometheus.CounterVec
+	Sweeps         prometheus.Counter
 	Checkpoints    prometheus.Counter
 	SaveSeconds    *prometheus.HistogramVec
 	SaveFailures   prometheus.Counter
@@ -88,6 +89,7 @@ func New() *Metrics {
 		"Bytes given to guests: of memory at a fault, of memory ahead of need, and of disk.", "for", "memory", "ahead", "disk")
 	m.ImageBytes = counters("torpor_image_bytes_total",
 		"Bytes of guests' memory images: written (compressed), loaded, and lost to damage.", "what", "written", "loaded", "lost")
+	m.Sweeps = counter("torpor_sweeps_total", "Times that all of a guest's memory was loaded, because its faults would have taken longer.")
 	m.Checkpoints = counter("torpor_checkpoints_total", "Checkpoints committed.")
 	m.SaveSeconds = seconds("torpor_save_seconds", "Time spent in each step of a save.", "step", "cut", "upload", "commit")
 	m.SaveFailures = counter("torpor_save_failures_total", "Saves that failed, and left their changes for the next.")

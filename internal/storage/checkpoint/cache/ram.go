@@ -30,6 +30,9 @@ type RAM struct {
 	lent   int64 // lent is the part of limit that Lend has given out.
 }
 
+// Limit returns the most bytes that the cache holds.
+func (c *RAM) Limit() int64 { return c.limit }
+
 // NewRAM returns a cache of at most limit bytes.
 func NewRAM(limit int64) *RAM {
 	c := &RAM{limit: limit, owners: map[actor.UID]map[pack.Ref]struct{}{}}

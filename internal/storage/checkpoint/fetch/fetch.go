@@ -5,6 +5,8 @@
 // frame that no other Read is fetching, and waits for the others. It fetches those that it has claimed (batch.go).
 // Then it decodes the frames and passes them to the caller (decode.go), while the disk cache is filled in the background.
 // A fault may fetch more than its frames (region.go), and any read of a cold pack does (cold.go).
+//
+// Sweep (sweep.go) is a shorter way, for many frames that lie together on this machine's disk.
 package fetch
 
 import (
@@ -55,6 +57,7 @@ type Reader struct {
 	regionTurns chan struct{} // regionTurns is a semaphore for the reads of whole regions.
 	recent      regionList
 	blocks      blockReads
+	sweeps      *sweepRoom // sweeps is nil until AllowSweeps.
 
 	// mu guards the fields below, and is taken before the RAM cache's lock.
 	mu           sync.Mutex
@@ -78,7 +81,7 @@ func (f *inFlight) failed() bool { return f.data == nil && f.body == nil }
 // NewReader returns a reader of st through the two caches.
 func NewReader(st store.Store, key *pack.Key, ram *cache.RAM, disk *cache.Disk) *Reader {
 	r := &Reader{Store: st, Key: key, RAM: ram, Disk: disk, pending: map[pack.Ref]*inFlight{}}
-	r.wakeTurns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
+	r.wakeTurns = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)-1))
 	r.backgroundTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 	r.regionTurns = make(chan struct{}, maxRegionReads)
 	r.blocks.urgent = make(chan struct{}, urgentBlocks)
@@ -155,6 +158,11 @@ func (r *Reader) inRAM(w Want) []byte {
 // IsNear reports whether a frame is likely to be on this machine. It does no I/O.
 func (r *Reader) IsNear(ref pack.Ref) bool {
 	return r.RAM.Get(ref) != nil || !r.Disk.Lacks(ref.Pack, int(ref.Offset), int(ref.Length)) || r.local(ref.Pack)
+}
+
+// HasPack reports whether all of a pack of some size is likely to be on this machine. It does no I/O.
+func (r *Reader) HasPack(id actor.PackID, size int) bool {
+	return r.local(id) || !r.Disk.Lacks(id, 0, size)
 }
 
 func (r *Reader) local(id actor.PackID) bool { return r.Local != nil && !id.IsCold() && r.Local(id) }
@@ -338,6 +346,7 @@ func (r *Reader) Close() {
 	r.mu.Unlock()
 	r.WaitForCacheWrites()
 	r.Disk.Close()
+	r.sweeps.close()
 }
 
 // Drop forgets those of owner's packs that pass a test: in RAM, and on disk too if disk is set.

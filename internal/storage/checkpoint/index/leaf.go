@@ -25,8 +25,8 @@ func (l Loc) IsZero() bool { return l.Pages == 0 }
 // Weight is the page's share of its frame's bytes.
 func (l Loc) Weight() int64 { return (int64(l.Length) + int64(l.Pages) - 1) / int64(l.Pages) }
 
-// after returns the location of the page that is n further on in a run.
-func (l Loc) after(n uint32) Loc {
+// After returns the location of the page that is n further on in a run.
+func (l Loc) After(n uint32) Loc {
 	if l.Pages == 1 {
 		l.Offset += n * l.Length
 	} else {
@@ -43,7 +43,7 @@ type run struct {
 }
 
 // end returns the offset just past the run's last frame.
-func (r run) end() uint32 { return r.loc.after(r.count-1).Offset + r.loc.Length }
+func (r run) end() uint32 { return r.loc.After(r.count-1).Offset + r.loc.Length }
 
 // Leaf maps the pages of one group. It never changes.
 type Leaf struct{ runs []run }
@@ -57,7 +57,7 @@ func newLeaf(locs iter.Seq2[uint32, Loc]) *Leaf {
 		}
 		if len(runs) > 0 {
 			last := &runs[len(runs)-1]
-			if last.first+last.count == i && last.loc.after(last.count) == loc {
+			if last.first+last.count == i && last.loc.After(last.count) == loc {
 				last.count++
 				continue
 			}
@@ -73,7 +73,14 @@ func (l *Leaf) Get(i uint32) Loc {
 	if n == len(l.runs) || l.runs[n].first > i {
 		return Loc{}
 	}
-	return l.runs[n].loc.after(i - l.runs[n].first)
+	return l.runs[n].loc.After(i - l.runs[n].first)
+}
+
+// Runs calls fn, in order, with each run: its first page in the group, its length, and where that page is.
+func (l *Leaf) Runs(fn func(first, count uint32, loc Loc)) {
+	for _, r := range l.runs {
+		fn(r.first, r.count, r.loc)
+	}
 }
 
 // All yields the stored pages of the group, in order.
@@ -90,7 +97,7 @@ func (l *Leaf) In(test func(serial uint32) bool) iter.Seq2[uint32, Loc] {
 				continue
 			}
 			for n := range r.count {
-				if !yield(r.first+n, r.loc.after(n)) {
+				if !yield(r.first+n, r.loc.After(n)) {
 					return
 				}
 			}

@@ -73,11 +73,21 @@ func (c *Cipher) tagOf(id actor.PackID, data []byte) []byte {
 // may have been overwritten.
 func (c *Cipher) Open(r Ref, frame []byte) bool { return c.open(r, frame, ofPages) }
 
+// OpenRaw is like Open for a frame that holds exactly len(to) bytes as they are, but decrypts them into to, and does not change frame.
+// It reports false for any other frame.
+func (c *Cipher) OpenRaw(to []byte, r Ref, frame []byte) bool {
+	return len(frame) == len(to)+frameOverhead && frame[0] == codecRaw && c.openTo(to, r, frame, ofPages)
+}
+
 func (c *Cipher) open(r Ref, frame []byte, of uint32) bool {
-	if len(frame) != int(r.Length) || len(frame) < frameOverhead {
+	return len(frame) >= frameOverhead && c.openTo(frame[1:], r, frame, of)
+}
+
+func (c *Cipher) openTo(to []byte, r Ref, frame []byte, of uint32) bool {
+	if len(frame) != int(r.Length) {
 		return false
 	}
-	_, err := c.aead.Open(frame[1:1], c.nonceAt(r.Pack, r.Offset, of), frame[1:], frame[:1])
+	_, err := c.aead.Open(to[:0], c.nonceAt(r.Pack, r.Offset, of), frame[1:], frame[:1])
 	return err == nil
 }
 

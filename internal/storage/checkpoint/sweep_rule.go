@@ -1,0 +1,75 @@
+package checkpoint
+
+import (
+	"math"
+
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+)
+
+// A fault costs as much as a sweep of many pages, so a guest that will fault often is better served by a sweep of all its
+// memory. But a sweep fetches far more, and slows a guest that needs little. The rule counts, and does not time: a loaded
+// node then decides as an idle one does. journal/sweeps.md has the measurements.
+const (
+	// Each processor, up to sweepProcessors, sweeps pagesPerFault pages from this machine's disk while one fault is served.
+	pagesPerFault   = 32
+	sweepProcessors = 8
+	// A sweep from other machines costs farCost times as many faults.
+	farCost = 4
+	// The faults of a small guest are soon over, and a sweep would multiply the bytes of a crowd of them. So a guest is
+	// judged as if it had at least leastPages, and is not swept for fewer than minSweepFaults.
+	leastPages     = 256 << 20 / pageSize
+	minSweepFaults = 128
+	// A page of a working set counts for prefetchCost pages of a sweep. It lies apart from the others, and a guest
+	// whose working set is large has many faults beside it.
+	prefetchCost = 4
+	// An awake period is heavy if its prefetch and its faults, with no sweep, would have cost heavySweeps sweeps.
+	heavySweeps = 1.5
+)
+
+// SweepAfter returns how many faults this awake period should have before all of the space is loaded. It does no I/O.
+//
+// That is none if two of the last three periods were heavy. Otherwise the faults must have cost a third of a sweep,
+// and be twice as many as the actor's light periods have. It is math.MaxInt while the link to the packs has no room.
+func (s *Space) SweepAfter() int {
+	s.im.mu.RLock()
+	parent := s.im.parent
+	s.im.mu.RUnlock()
+	stored := max(parent.index.Count(s.id), leastPages)
+	cost := stored / (pagesPerFault * min(s.im.engine.processors, sweepProcessors))
+	if !parent.isMostlyNear() {
+		if room := parent.reader.LinkHasRoom; room == nil || !room() {
+			return math.MaxInt
+		}
+		cost *= farCost
+	}
+	heavy := 0
+	after := max(cost/3, minSweepFaults)
+	for _, need := range s.tracker.Before().Needs() {
+		prefetch := prefetchCost * float64(need.Pages) / float64(stored)
+		if prefetch+float64(need.Faults)/float64(cost) >= heavySweeps {
+			heavy++
+		} else {
+			after = max(after, 2*need.Faults)
+		}
+	}
+	if heavy >= 2 {
+		return 0
+	}
+	return after
+}
+
+// isMostlyNear reports whether this machine has three quarters of the checkpoint's bytes. It goes by a sample of the packs.
+func (s *storedCheckpoint) isMostlyNear() bool {
+	const samples = 32
+	var near, all int64
+	packs := s.index.Packs
+	for i := 0; i < len(packs); i += 1 + len(packs)/samples {
+		all += packs[i].Live
+		if s.isNear(packs[i]) {
+			near += packs[i].Live
+		}
+	}
+	return 4*near >= 3*all
+}
+
+func (s *storedCheckpoint) isNear(p index.Pack) bool { return s.reader.HasPack(p.ID, int(p.Size)) }
