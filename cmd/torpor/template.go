@@ -67,6 +67,7 @@ func templateShowCommand() *cobra.Command {
 			fmt.Fprintf(w, "Concurrent\t%t\n", t.Concurrent)
 			fmt.Fprintf(w, "Memory\t%s\nDisk\t%s\n", (*size)(&t.Memory), (*size)(&t.Disk))
 			fmt.Fprintf(w, "CPUs\t%g\nProcesses\t%d\nMax busy\t%v\nIgnore sync\t%t\n", t.CPUs, t.Processes, t.MaxBusy, t.IgnoreSync)
+			fmt.Fprintf(w, "Exact timers\t%t\n", t.ExactTimers)
 		}}, err
 	})
 }

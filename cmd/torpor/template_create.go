@@ -148,6 +148,7 @@ func specFlags(flags *pflag.FlagSet, spec *actor.Spec) {
 	flags.DurationVar(&spec.CheckpointEvery, "checkpoint-every", 0, "how long acknowledged work may go unsaved (default: the cluster's)")
 	flags.BoolVar(&spec.IgnoreSync, "ignore-sync", false,
 		"answer at once although the guest has called fsync. A crash can then undo what a database has confirmed")
+	flags.BoolVar(&spec.ExactTimers, "exact-timers", false, "never batch the timers of an E2B sandbox that only polls")
 }
 
 // provenanceOf keeps the end of a source that is too long to store.

@@ -21,6 +21,7 @@ func (Inert) HoldCalls(bool)                      {}
 func (Inert) HeldCalls() int                      { return 0 }
 func (Inert) ArrivedSinceCut() bool               { return false }
 func (Inert) Input() (time.Time, <-chan struct{}) { return time.Time{}, nil }
+func (Inert) LastTraffic() time.Time              { return time.Time{} }
 func (Inert) BatchTrickles(bool)                  {}
 
 func (Inert) CanStop() bool                                   { return false }

@@ -201,6 +201,8 @@ type Traffic interface {
 	ArrivedSinceCut() bool
 	// Input returns when the network last carried anything to the guest, and a channel that gets a value when it next does.
 	Input() (time.Time, <-chan struct{})
+	// LastTraffic returns when the guest last sent or got more than an acknowledgement or a keepalive.
+	LastTraffic() time.Time
 	// BatchTrickles says whether an answer in many small parts, such as a model's words, is gathered, so that the guest runs less often.
 	BatchTrickles(on bool)
 }

@@ -51,7 +51,7 @@ func (a *localActor) continueGuest(v view) {
 		return
 	}
 	if since := a.turns.RunnableAt; !since.IsZero() {
-		a.node.cfg.Metrics.QueueSeconds.WithLabelValues("turn").Observe(report.began.Sub(since).Seconds())
+		a.node.cfg.Metrics.QueueSeconds.WithLabelValues("turn").Observe(report.began.Sub(later(since, v.BatchAt())).Seconds())
 	}
 	sameWake := a.turns.Loaded && a.lastWake.unused
 	a.noteContinued()

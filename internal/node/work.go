@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 )
@@ -44,13 +43,10 @@ func (a *localActor) changedSinceCut() bool {
 	return now.Changes != inc.tallies.cut.Changes
 }
 
-// longComputing is more processor time than a guest that only polls uses between two checkpoints. It is a judgement.
-const longComputing = 200 * time.Millisecond
-
 // workedSinceCut is changedSinceCut, and also true of a background actor that has computed for long.
 // That one is never idle, so lifecycle.Computing does not follow it.
 func (a *localActor) workedSinceCut(v view) bool {
-	return a.changedSinceCut() || v.Background.On && v.Awake() && a.instance.CPUTime()-a.inc.usedAtCut > longComputing
+	return a.changedSinceCut() || v.Background.On && v.Awake() && a.inc.lull.ComputedSinceCut()
 }
 
 // markCutWork follows a cut. If that holds a change which has come since the last look, it marks the record until the commit.

@@ -95,3 +95,37 @@ func TestACrashThatUndoesOnlyUnseenLightWorkRaisesOnlyTheEpoch(t *testing.T) {
 		t.Errorf("a crash in epoch %d led to checkpoint %d, and %d rollbacks", before.Epoch, after.Head.Epoch, after.Rollbacks)
 	}
 }
+
+// The lull's checkpoints are put off one interval at a time, so work that ends it is both counted and saved.
+func TestAGuestThatOnlyPollsIsNotSavedUntilItWorks(t *testing.T) {
+	t.Parallel()
+	const every = 100 * time.Millisecond
+	guests := make(chan *nodetest.Instance, 1)
+	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+		cfg.CheckpointEvery = every
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) {
+			guests <- in.(*nodetest.Instance)
+			return ticking{in}, nil
+		}}
+	})
+	w := &registry.Workspace{ID: "a", Template: "t", Background: true}
+	g.check(g.registry.Workspaces().Create(t.Context(), w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+	g.want(g.do(0, durableCall(w.ID, "1", "/")), "1")
+	guest := <-guests
+	var saved actor.Record
+	g.await(func() bool { // The stand-in never blocks, so each interval would otherwise have a checkpoint.
+		saved = g.record(w.ID)
+		time.Sleep(20 * every)
+		return !saved.Unsaved && g.record(w.ID).Head == saved.Head
+	})
+	if !saved.Head.Awake {
+		t.Error("the head does not say that the guest's clocks go on")
+	}
+	guest.Append("work")
+	g.await(func() bool {
+		rec := g.record(w.ID)
+		return rec.Head != saved.Head && !rec.Unsaved
+	})
+	g.check(g.fence(w.ID))
+	g.want(g.do(0, durableCall(w.ID, "2", "/")), "1 work 2")
+}

@@ -87,7 +87,13 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	opts.lineage = lineage{rec.UID, rec.Rollbacks}
 	opts.rescue = len(rec.Command) > 0
 	opts.share = rt.Templates.Join(t)
+	catchesUp := rec.Head.Awake && image.Build() != ""
+	thaws := catchesUp && !opts.frozen
+	opts.frozen = opts.frozen || catchesUp
 	inst, err := rt.start(ctx, image, rec.Spec(t), output, opts)
+	if err == nil && catchesUp {
+		err = inst.catchUp(thaws)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("start from %s: %w", what, err)
 	}

@@ -22,6 +22,7 @@ func (f *Facts) State() schedule.State {
 	s.Computing = s.Idle && f.Now.Before(f.ComputingUntil)
 	s.Followed = f.mayGiveWay() && f.followed()
 	s.MayGiveWay = f.mayGiveWay() && !s.Followed
+	s.InLull = s.MayGiveWay && f.inLongLull()
 	s.MayStepAside = f.mayStepAside()
 	s.MayAwaitSave = f.mayAwaitSave()
 	s.SteppedAside = f.Stopped() && f.Turns.SteppedAside

@@ -55,6 +55,7 @@ type Turns struct {
 	rested      bool      // rested is set if it stayed blocked for restFor the last time.
 	stoppedAt   time.Time // stoppedAt is when the guest was last stopped.
 	continuedAt time.Time // continuedAt is when it was last continued.
+	lastTurnAt  time.Time // lastTurnAt is what continuedAt was when it was last stopped.
 	busyAt      time.Time // busyAt is when it last got a request while it was idle.
 	preempted   bool      // preempted is set if its last stop was at the end of a slice, and it has been busy ever since.
 
@@ -64,7 +65,7 @@ type Turns struct {
 
 // NoteStop notes that the guest has been stopped, either because it was blocked or because its slice was over.
 func (t *Turns) NoteStop(now time.Time, preempted bool) {
-	*t = Turns{Stopped: true, stoppedAt: now, preempted: preempted, rested: t.rested && !preempted}
+	*t = Turns{Stopped: true, stoppedAt: now, lastTurnAt: t.continuedAt, preempted: preempted, rested: t.rested && !preempted}
 }
 
 // NoteContinue notes that the guest runs again. One that had no reason to run may stay blocked, and would give no new sign of that.
@@ -159,7 +160,7 @@ func (f *Facts) wantsToContinue() bool {
 		if f.isAside() && (f.LastInput.After(f.Turns.asideAt) || f.Inc.LoweringFailed) {
 			return true
 		}
-		return !f.Turns.RunnableAt.IsZero() && !f.timersWait() || f.ReadyForRequest()
+		return !f.Turns.RunnableAt.IsZero() && !f.timersWait() && f.ReachedOrSetAlarm(f.BatchAt()) || f.ReadyForRequest()
 	}
 	// Its last request or its hold has ended meanwhile. Like any idle guest, it runs for as long as a worker is spare.
 	spare := f.WorkerFree || f.Order == schedule.Run

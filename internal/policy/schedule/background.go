@@ -3,14 +3,22 @@ package schedule
 import "slices"
 
 // askToGiveWay has actors that work in the background go to sleep, until excess bytes of RAM will be free.
-// It also bounds their number, since each has as many threads as any other guest. Those that have waited longest go first.
-// It returns what is left of excess.
+// It also bounds their number, since each has as many threads as any other guest. Those that only poll go first,
+// and then those that have waited longest. It returns what is left of excess.
 func (t *Table[K]) askToGiveWay(c *tally[K], excess int64) int64 {
 	tooMany := len(c.background) - t.mostLowered
 	if excess <= 0 && tooMany <= 0 {
 		return excess
 	}
-	slices.SortStableFunc(c.background, func(a, b *entry[K]) int { return a.granted.Compare(b.granted) })
+	slices.SortStableFunc(c.background, func(a, b *entry[K]) int {
+		switch {
+		case a.InLull == b.InLull:
+			return a.granted.Compare(b.granted)
+		case a.InLull:
+			return -1
+		}
+		return 1
+	})
 	for _, e := range c.background {
 		if excess <= 0 && tooMany <= 0 {
 			break

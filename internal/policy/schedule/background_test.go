@@ -38,3 +38,17 @@ func TestBackgroundActorsGiveWayOnlyWhenRAMOrThreadsAreShort(t *testing.T) {
 		t.Errorf("%d of 7 give way, with threads for 5", n)
 	}
 }
+
+func TestAnActorInALullGivesWayFirst(t *testing.T) {
+	for inLull := range 8 {
+		table := New(1, 1000, next{})
+		for i := range 8 {
+			table.Update(fmt.Sprint(i), State{Awake: true, MayGiveWay: true, InLull: i == inLull, Bytes: 100})
+		}
+		table.LimitLowered(0, 7)
+		table.Plan(start)
+		if n := givingWay(table, 8); n != 1 || !table.Turn(fmt.Sprint(inLull)).GiveWay {
+			t.Errorf("%d give way, and the one in a lull has %+v", n, table.Turn(fmt.Sprint(inLull)))
+		}
+	}
+}

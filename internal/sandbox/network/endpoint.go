@@ -30,6 +30,8 @@ type endpoint struct {
 	lastSent atomic.Int64
 	sent     chan struct{}
 	arrivals arrivals
+	// lastTraffic is when a packet that was more than an acknowledgement last passed in either direction, in Unix nanoseconds.
+	lastTraffic atomic.Int64
 
 	// taken counts the bytes that have been read from the link, and handled those that have also been passed on.
 	// taking is held during a read, and guards taken.
@@ -128,12 +130,22 @@ func (e *endpoint) handle(frame []byte) {
 		if ip.TransportProtocol() == header.TCPProtocolNumber {
 			e.arrivals.note(ip.Payload())
 		}
+		e.noteTraffic(ip.TransportProtocol(), ip.Payload(), len(ip.Payload()))
 		if p := ip.TransportProtocol(); p == header.TCPProtocolNumber || p == header.UDPProtocolNumber {
 			// The stack would keep any padding after the packet, and not count it.
 			pkt := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(ip[:ip.TotalLength()])})
 			e.dispatcher.DeliverNetworkPacket(header.IPv4ProtocolNumber, pkt)
 			pkt.DecRef()
 		}
+	}
+}
+
+// noteTraffic is given the start of a packet's payload, and the size of all of it. It leaves out TCP's keepalives and their answers.
+func (e *endpoint) noteTraffic(protocol tcpip.TransportProtocolNumber, start []byte, size int) {
+	segment := header.TCP(start)
+	isTCP := protocol == header.TCPProtocolNumber && len(segment) >= header.TCPMinimumSize
+	if !isTCP || segment.Flags() != header.TCPFlagAck || size != int(segment.DataOffset()) {
+		e.lastTraffic.Store(time.Now().UnixNano())
 	}
 }
 
@@ -166,6 +178,8 @@ func (e *endpoint) send(protocol tcpip.NetworkProtocolNumber, payload [][]byte) 
 
 func (e *endpoint) WritePackets(pkts stack.PacketBufferList) (int, tcpip.Error) {
 	for _, pkt := range pkts.AsSlice() {
+		transport := pkt.TransportHeader().Slice()
+		e.noteTraffic(pkt.TransportProtocolNumber, transport, len(transport)+pkt.Data().Size())
 		e.send(pkt.NetworkProtocolNumber, pkt.AsSlices())
 	}
 	e.lastSent.Store(time.Now().UnixNano())

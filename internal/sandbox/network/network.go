@@ -201,6 +201,9 @@ func (nw *Network) Input() (time.Time, <-chan struct{}) {
 	return time.Unix(0, nw.link.lastSent.Load()), nw.link.sent
 }
 
+// LastTraffic returns when the guest last sent or got more than an acknowledgement or a keepalive.
+func (nw *Network) LastTraffic() time.Time { return time.Unix(0, nw.link.lastTraffic.Load()) }
+
 // Close fails every connection.
 func (nw *Network) Close() {
 	nw.closeOnce.Do(func() {

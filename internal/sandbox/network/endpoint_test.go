@@ -1,0 +1,51 @@
+package network
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+)
+
+// A client's pool keeps its connections to a model open with keepalives, for as long as its agent is idle.
+func TestKeepalivesAreNoTraffic(t *testing.T) {
+	g := newGuest(t)
+	nw := g.connect(t)
+	l := g.listen(t, 80)
+	ours, err := nw.Dial(patient(t), 80)
+	must(t, err)
+	defer ours.Close()
+	theirs, err := l.Accept()
+	must(t, err)
+	defer theirs.Close()
+
+	before := nw.LastTraffic()
+	ep := ours.(*conn).ep
+	const often = 10 * time.Millisecond
+	if ep.SetSockOpt(new(tcpip.KeepaliveIdleOption(often))) != nil || ep.SetSockOpt(new(tcpip.KeepaliveIntervalOption(often))) != nil ||
+		ep.SetSockOptInt(tcpip.KeepaliveCountOption, 1<<20) != nil {
+		t.Fatal("cannot ask for keepalives")
+	}
+	ep.SocketOptions().SetKeepAlive(true)
+	for began, last := time.Now(), before; last.Sub(began) < 100*time.Millisecond; last, _ = nw.Input() {
+		if time.Since(began) > time.Minute {
+			t.Fatal("no keepalives are sent")
+		}
+		time.Sleep(time.Millisecond)
+	}
+	if !nw.LastTraffic().Equal(before) {
+		t.Error("keepalives count as traffic")
+	}
+
+	for name, ends := range map[string][2]io.ReadWriter{"to the guest": {ours, theirs}, "from the guest": {theirs, ours}} {
+		before = nw.LastTraffic()
+		_, err = ends[0].Write([]byte("x"))
+		must(t, err)
+		_, err = ends[1].Read(make([]byte, 1))
+		must(t, err)
+		if !nw.LastTraffic().After(before) {
+			t.Errorf("a byte %s does not count as traffic", name)
+		}
+	}
+}
