@@ -14,14 +14,31 @@ const (
 	shortagePeriod = 200 * time.Millisecond
 	// Processors are short while they are idle for less than leastIdle of the time.
 	leastIdle = 0.15
+	// A group has company for companyFor after another has run.
+	companyFor = 10 * time.Second
 )
 
-// shortageMeter tells whether the processors that this process may use are short. The zero value is ready.
-// It is safe for concurrent use.
+// shortageMeter tells whether the processors that this process may use are short. It is safe for concurrent use.
 type shortageMeter struct {
+	read func(now time.Time) idleness
+
 	mu    sync.Mutex
 	last  idleness
 	short bool
+	// latest is the group that ran last, at latestAt. Another last ran at otherAt.
+	latest            *Yielder
+	latestAt, otherAt time.Time
+}
+
+// noteRun notes that a group has used processor time.
+func (s *shortageMeter) noteRun(y *Yielder, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest != y {
+		s.latest = y
+		s.otherAt = s.latestAt
+	}
+	s.latestAt = now
 }
 
 // idleness is for how many seconds some processors have ever been idle, as of some time.
@@ -31,12 +48,16 @@ type idleness struct {
 	seconds    float64
 }
 
-// isShort reports whether the processors have lately been short. It asks the kernel once in shortagePeriod at most.
-func (s *shortageMeter) isShort(now time.Time) bool {
+// isContested reports whether processors have lately been short, and more than one group has run.
+// It asks the kernel once in shortagePeriod at most.
+func (s *shortageMeter) isContested(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if now.Sub(s.otherAt) > companyFor {
+		return false
+	}
 	if now.Sub(s.last.at) >= shortagePeriod {
-		latest := readIdleness(now)
+		latest := s.read(now)
 		s.short = latest.shortSince(s.last)
 		s.last = latest
 	}

@@ -7,8 +7,8 @@ import (
 
 // A short request makes hundreds of handoffs between threads, and on a busy machine each can wait for the end of some build's time
 // slice. So a guest that computes for long yields: it gets the kernel's idle class, which any other guest preempts at once.
-// That is only while processors are short. Otherwise the kernel would take the guest's for an idle one, and leave a spare one unused.
-// These values are judgements, and journal/storms.md has what they gain.
+// That is only while guests compete for processors that are short. Otherwise the kernel would take the guest's for idle ones,
+// and leave spare ones unused. These values are judgements, and journal/storms.md has what they gain.
 const (
 	// A group yields once it has used yieldAfter of processor time beyond keptShare of one processor.
 	// It stops yielding as soon as it gets less than that share, so it cannot starve.
@@ -19,8 +19,7 @@ const (
 // Yielder has a group yield to its siblings while it computes for long. It is safe for concurrent use.
 type Yielder struct {
 	group Group
-	// short reports whether processors are short.
-	short func(now time.Time) bool
+	meter *shortageMeter
 
 	mu       sync.Mutex
 	yielding bool
@@ -31,10 +30,10 @@ type Yielder struct {
 }
 
 // shortage is shared by all the Yielders of a process, since they have the same processors.
-var shortage shortageMeter
+var shortage = shortageMeter{read: readIdleness}
 
 // NewYielder returns the Yielder of a group.
-func NewYielder(g Group) *Yielder { return &Yielder{group: g, short: shortage.isShort} }
+func NewYielder(g Group) *Yielder { return &Yielder{group: g, meter: &shortage} }
 
 // Settle decides whether the group yields, from all the processor time that it has used by now. Only a group that is running does.
 func (y *Yielder) Settle(used time.Duration, running bool, now time.Time) {
@@ -44,8 +43,11 @@ func (y *Yielder) Settle(used time.Duration, running bool, now time.Time) {
 		kept := time.Duration(keptShare * float64(now.Sub(y.at)))
 		y.excess = min(max(y.excess+used-y.used-kept, 0), yieldAfter)
 	}
+	if used > y.used {
+		y.meter.noteRun(y, now)
+	}
 	y.at, y.used = now, used
-	y.setLocked(running && y.excused == 0 && y.excess == yieldAfter && y.short(now))
+	y.setLocked(running && y.excused == 0 && y.excess == yieldAfter && y.meter.isContested(now))
 }
 
 // Excuse keeps the group from yielding until end is called.

@@ -14,9 +14,14 @@ func TestAGroupYieldsOnlyWhileItComputesForLongAndIsNotStarved(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(g.CPU, "cpu.idle"), []byte("0"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	short := true
-	y := &Yielder{group: g, short: func(time.Time) bool { return short }}
 	now, used := time.Now(), time.Hour
+	counts := idleness{processors: 1}
+	meter := &shortageMeter{last: idleness{at: now.Add(-time.Second)}, read: func(at time.Time) idleness {
+		counts.at = at
+		return counts
+	}}
+	meter.noteRun(new(Yielder), now)
+	y := &Yielder{group: g, meter: meter}
 	want := func(idle, when string) {
 		t.Helper()
 		if got := read(g.CPU, "cpu.idle"); got != idle {
@@ -42,12 +47,20 @@ func TestAGroupYieldsOnlyWhileItComputesForLongAndIsNotStarved(t *testing.T) {
 	compute(time.Second, true)
 	want("1", "after that")
 
-	short = false
-	compute(100*time.Millisecond, true)
+	counts.seconds += shortagePeriod.Seconds()
+	now = now.Add(shortagePeriod)
+	compute(time.Second, true)
 	want("0", "while processors are spare")
-	short = true
-	compute(100*time.Millisecond, true)
+	now = now.Add(shortagePeriod)
+	compute(time.Second, true)
 	want("1", "once they are short again")
+
+	now = now.Add(companyFor)
+	compute(companyFor, true)
+	want("0", "when it is alone")
+	meter.noteRun(new(Yielder), now)
+	compute(100*time.Millisecond, true)
+	want("1", "once it has company again")
 
 	compute(10*time.Millisecond, true)
 	want("0", "when it gets less than its share")
