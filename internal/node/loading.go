@@ -16,9 +16,9 @@ import (
 type loading struct {
 	// cut is set once the guest has answered, sleeps or has been stopped, which ends its loading.
 	cut atomic.Bool
-	// done is closed when the watch has ended. stopped is set before that, if the watch has stopped the guest.
+	// stopped is set just before the watch stops the guest. done is closed when the watch has ended.
+	stopped atomic.Bool
 	done    chan struct{}
-	stopped bool
 }
 
 // watchLoading begins to watch an instance that has just started.
@@ -38,8 +38,8 @@ func (a *localActor) watchLoading(instance Instance) {
 		for instance.CanStop() && !l.cut.Load() && !progress.Over(meters()) {
 			time.Sleep(lifecycle.LoadingLookEvery)
 		}
-		l.stopped = a.endLoading(l)
-		if l.stopped {
+		if a.endLoading(l) {
+			l.stopped.Store(true)
 			_ = instance.Preempt() // The actor's goroutine makes the same call, and deals with its error.
 		}
 	}()
@@ -61,6 +61,9 @@ func (a *localActor) endLoading(l *loading) (stop bool) {
 	return !n.table.HasWorker(a.uid)
 }
 
+// stoppedByWatch reports whether the watch has stopped the guest, and followLoading has yet to take note of that.
+func (a *localActor) stoppedByWatch() bool { return a.loading != nil && a.loading.stopped.Load() }
+
 // followLoading takes note if the watch has stopped the guest.
 func (a *localActor) followLoading() {
 	l := a.loading
@@ -68,7 +71,7 @@ func (a *localActor) followLoading() {
 		return
 	}
 	a.loading = nil
-	if !l.stopped || !a.running() {
+	if !l.stopped.Load() || !a.running() {
 		return
 	}
 	if err := a.interruptibly(a.instance.Preempt); err != nil {

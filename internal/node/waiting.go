@@ -22,7 +22,7 @@ func (a *localActor) stopIfBlocked() {
 		a.fail(err)
 		return
 	}
-	if stopped {
+	if stopped && !a.stoppedByWatch() {
 		a.node.cfg.Metrics.Stops.WithLabelValues("blocked").Inc()
 		a.noteStopped(false)
 	}

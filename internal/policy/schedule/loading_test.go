@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -189,5 +190,23 @@ func TestTheLineAndTheStageKeepTheirBounds(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestOldWakesThatHaveLoadedDoNotStarveAnActorThatWasPreempted(t *testing.T) {
+	table := busyTable()
+	for i := range 20 {
+		table.Update(fmt.Sprint(i), loads(time.Duration(i)-time.Minute))
+	}
+	table.Plan(start)
+	table.Update("busy", State{Awake: true, Bytes: 100})
+	table.Update("busy", State{Wants: true, Awake: true, Bytes: 100, Since: start.Add(time.Millisecond)})
+	for turn := 0; table.Order("busy") != Run; turn++ {
+		if turn > 3 {
+			t.Fatalf("%d wakes have gone before it", turn)
+		}
+		table.Remove(fmt.Sprint(turn - 1))
+		table.EndLoading(fmt.Sprint(turn))
+		table.Plan(start.Add(time.Duration(1+turn) * time.Second))
 	}
 }

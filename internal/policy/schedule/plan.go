@@ -361,6 +361,9 @@ func (t *Table[K]) letIn(c *tally[K], e *entry[K], now time.Time) {
 	}
 	e.woken = now
 	e.wakeSince = e.Since
+	if e.Since.Before(t.lastWake) { // As in mergeLines, a long line of wakes must not keep the awake actors from their turns.
+		e.wakeSince = t.lastWake
+	}
 	t.lastWake = now
 	t.noteWake(now)
 	t.grants = append(t.grants[max(0, len(t.grants)+1-paceSample):], now)
