@@ -58,6 +58,8 @@ type memoryState struct {
 	filled bool
 	// costly is set if the instance has run while some of its memory was missing, and is lifecycle.WorthFilling.
 	costly bool
+	// transient is as in schedule.Ladder.
+	transient bool
 	// comingFrom is the value for Torpor-Woke-From if a request comes before a fill has finished.
 	comingFrom string
 	// awake is the most RAM that the instance has held just before a lowering. It is zero until the first.
@@ -378,10 +380,11 @@ func (a *localActor) recordWakeCost() {
 	n := a.node
 	// What a partial instance waits for after a wake from an image is mostly its packs, and says nothing of the image.
 	fromWholeImage := s.wokeFrom != schedule.Frozen && !s.partial
+	cost := s.restore + a.instance.Stalled() - s.stalledUntil
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.costs.ObserveSleep(a.uid, s.wokeFrom)
 	if s.wokeFrom == schedule.Closed || fromWholeImage {
-		cost := s.restore + a.instance.Stalled() - s.stalledUntil
-		n.mu.Lock()
-		defer n.mu.Unlock()
 		n.costs.ObserveWake(a.uid, a.template, s.wokeFrom, cost)
 	}
 }
@@ -400,6 +403,7 @@ func (a *localActor) decideFill() {
 		own.Stalled -= s.stalledUntil
 	}
 	lacks := a.instance.Footprint(schedule.Frozen) - own.Holds
+	parked := a.instance.Footprint(schedule.Parked)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if s.wokeFrom != schedule.Frozen && !s.useObserved {
@@ -409,7 +413,8 @@ func (a *localActor) decideFill() {
 	wokeHereBefore := s.wokeFrom != schedule.Closed || n.costs.Knows(a.uid)
 	regular := lifecycle.Regular(uint64(a.inc.rec.Seq), wokeHereBefore)
 	fits := own.Holds+lacks <= n.table.Memory()/2
-	s.costly = regular && fits && lifecycle.WorthFilling(own, n.costs.Heaviest(a.template), lacks)
+	s.transient = !lifecycle.LikelyToStay(n.costs.ArrivalsSince(a.uid), parked, n.table.Memory())
+	s.costly = regular && fits && !s.transient && lifecycle.WorthFilling(own, n.costs.Heaviest(a.template), lacks)
 }
 
 // measureRungs adds the instance's rung and sizes to a report for the scheduler. It asks the kernel, so it is called without the lock.
@@ -429,6 +434,7 @@ func (a *localActor) measureRungs(s *schedule.State) {
 	}
 	s.Disk = a.instance.DiskBytes()
 	s.Filled = a.memory.filled
+	s.Transient = a.memory.transient
 	if s.Moving == schedule.Fill || s.Reason != schedule.NoReason || !s.Wants {
 		// Near the end of a fill, the instance holds both its pages and its image.
 		s.Footprint[schedule.Frozen] = a.instance.Footprint(schedule.Frozen) + a.memory.image

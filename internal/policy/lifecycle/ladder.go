@@ -34,7 +34,7 @@ type FillReasons struct {
 	HintedUntil time.Time // HintedUntil is when the prefetch hint expires. It is zero if no hint awaits its request.
 	Doubted     bool      // Doubted is set if the hints before that one were not followed by requests.
 	DueAt       time.Time // DueAt is when the next request is expected, if requests come at regular gaps.
-	Costly      bool      // Costly is set if the actor is Regular and WorthFilling.
+	Costly      bool      // Costly is set if the actor is Regular, LikelyToStay and WorthFilling.
 }
 
 // Regular reports whether an actor keeps coming back.
@@ -49,6 +49,11 @@ func WorthFilling(own, heaviest schedule.Use, lacks int64) bool {
 	stalled := max(own.Stalled, heaviest.Stalled)
 	return lacks <= maxGrowth*uses && stalled > stallPerMiB*time.Duration(lacks>>20)
 }
+
+// LikelyToStay reports whether an actor would still have its sandbox at its next request, if that comes as late as its last did.
+// arrivals is how many other sandboxes came to the node in between, parked the RAM that each holds on the lowest rung,
+// and memory the guests' RAM. To fill or to park an actor that is then closed only costs processor time.
+func LikelyToStay(arrivals, parked, memory int64) bool { return arrivals*parked <= memory/2 }
 
 // WorkerWait returns how long a request should wait for a worker on the node that has its actor on a rung.
 // That is as long as a wake from packs on another node would add.

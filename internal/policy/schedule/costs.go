@@ -27,6 +27,9 @@ type Costs[K comparable] struct {
 	kinds   recent[string, WakeCosts]
 	uses    recent[string, Use]
 	shrinks recent[string, shrink]
+	// arrivals counts the sandboxes that have come to the node from packs. sleptAt has that count as of each actor's last sleep.
+	arrivals int64
+	sleptAt  recent[K, int64]
 }
 
 // shrink is one result of ObserveShrink.
@@ -49,6 +52,19 @@ func (c *Costs[K]) ObserveWake(k K, kind string, from Rung, cost time.Duration) 
 	ofKind[from] = blend(ofKind[from])
 	c.actors.put(k, ofActor)
 	c.kinds.put(kind, ofKind)
+}
+
+// ObserveSleep notes that an actor has gone to sleep, after a wake from a rung.
+func (c *Costs[K]) ObserveSleep(k K, wokeFrom Rung) {
+	if wokeFrom == Closed {
+		c.arrivals++
+	}
+	c.sleptAt.put(k, c.arrivals)
+}
+
+// ArrivalsSince returns how many sandboxes have come from packs since an actor last went to sleep here. It is zero if none is known.
+func (c *Costs[K]) ArrivalsSince(k K) int64 {
+	return c.arrivals - cmp.Or(c.sleptAt.get(k), c.arrivals)
 }
 
 // Knows reports whether a wake of the actor has been observed.

@@ -235,7 +235,7 @@ func (t *Table[K]) mayLower(c *tally[K], e *entry[K], to Rung) bool {
 	switch {
 	case to <= e.Rung || !e.freesEnough(to) || c.overdue:
 		return false
-	case !e.Whole && e.Cost[Closed] < slowWake:
+	case !e.Whole && (e.Cost[Closed] < slowWake || e.Transient):
 		return false
 	case e.Rung == Frozen && c.lowered >= t.mostLowered:
 		return false

@@ -254,3 +254,30 @@ func TestALargeNodeKeepsFreeOnlyWhatItsWorkersCanUse(t *testing.T) {
 		wantMoves(t, table, map[string]Move{"0": want})
 	}
 }
+
+func TestCostsCountTheSandboxesThatCameSinceAnActorSlept(t *testing.T) {
+	var costs Costs[int]
+	for k := range 10 {
+		costs.ObserveSleep(k, Closed)
+		costs.ObserveSleep(0, Frozen)
+	}
+	for k, want := range map[int]int64{0: 0, 1: 8, 9: 0, 99: 0} {
+		if got := costs.ArrivalsSince(k); got != want {
+			t.Errorf("%d sandboxes came since actor %d slept, want %d", got, k, want)
+		}
+	}
+}
+
+func TestAGuestThatWouldOnlyBeClosedLaterIsNotLowered(t *testing.T) {
+	for transient, want := range map[bool]Order{false: None, true: Evict} {
+		s := workspace(Frozen)
+		s.Whole = false
+		s.Transient = transient
+		table := New(2, 650*mib, next{})
+		table.Update("sleeper", s)
+		wantOrders(t, table, map[string]Order{"sleeper": want})
+		if table.Move("sleeper").Lowers() == transient {
+			t.Errorf("with Transient %v, its move is %d", transient, table.Move("sleeper"))
+		}
+	}
+}

@@ -80,6 +80,8 @@ type Ladder struct {
 
 	// Whole is set if its guest has all of its memory, on whatever rung, or is worth a fill to get that.
 	Whole bool
+	// Transient is set if it would be closed before its next request even on the lowest rung, to judge by its last sleep.
+	Transient bool
 
 	// Reason is why the actor should be wholly in RAM, if it should.
 	Reason Reason
