@@ -16,6 +16,9 @@ type Limits struct {
 	AllowEgress []string `json:"allow_egress,omitzero"`
 	// EgressHeaders replaces the whole list. One that is empty, but not nil, adds no header.
 	EgressHeaders []EgressHeader `json:"egress_headers,omitzero"`
+	// Privileged lets the guest run containers and mount file systems, from its next boot. False takes that away at once.
+	// In an answer it is nil unless it is true.
+	Privileged *bool `json:"privileged,omitzero"`
 }
 
 // CreateActorWithLimits is CreateActor for an actor that has limits of its own. Only an admin may give it more than its template does.

@@ -73,6 +73,7 @@ paths:
                 memory: {$ref: "#/components/schemas/Bytes"}
                 disk: {$ref: "#/components/schemas/Bytes"}
                 cpus: {type: number}
+                privileged: {$ref: "#/components/schemas/Privileged"}
                 allow_egress: {$ref: "#/components/schemas/Egress"}
                 egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
                 labels: {$ref: "#/components/schemas/LabelChanges"}
@@ -99,6 +100,7 @@ paths:
                 memory: {$ref: "#/components/schemas/Bytes"}
                 disk: {$ref: "#/components/schemas/Bytes"}
                 cpus: {type: number}
+                privileged: {$ref: "#/components/schemas/Privileged"}
                 allow_egress: {$ref: "#/components/schemas/Egress"}
                 egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
                 labels: {$ref: "#/components/schemas/LabelChanges"}
@@ -307,6 +309,7 @@ paths:
                 memory: {$ref: "#/components/schemas/Bytes"}
                 disk: {$ref: "#/components/schemas/Bytes"}
                 cpus: {type: number}
+                privileged: {$ref: "#/components/schemas/Privileged"}
                 allow_egress: {$ref: "#/components/schemas/Egress"}
                 egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
       responses:
@@ -1014,6 +1017,11 @@ components:
     Name: {type: string, pattern: "^[a-z0-9][a-z0-9-]{0,62}$"}
     Count: {type: integer, format: int64, minimum: 0}
     Bytes: {type: integer, format: int64, minimum: 0}
+    Privileged:
+      type: boolean
+      description: >-
+        Whether a guest may run containers and mount file systems. True counts from its next boot, and false at once.
+        A tenant's actors need it among the tenant's limits too. An answer leaves it out unless it is true.
     Egress: {type: array, items: {type: string}, description: "As in a Template. An empty list allows nothing."}
     EgressHeaders:
       type: array
@@ -1071,6 +1079,7 @@ components:
         memory: {$ref: "#/components/schemas/Bytes"}
         disk: {$ref: "#/components/schemas/Bytes"}
         cpus: {type: number}
+        privileged: {$ref: "#/components/schemas/Privileged"}
         allow_egress: {$ref: "#/components/schemas/Egress"}
     TenantSettings:
       type: object
@@ -1170,6 +1179,7 @@ components:
         memory: {$ref: "#/components/schemas/Bytes"}
         disk: {$ref: "#/components/schemas/Bytes"}
         cpus: {type: number}
+        privileged: {$ref: "#/components/schemas/Privileged"}
         allow_egress: {$ref: "#/components/schemas/Egress"}
         egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
         tenant: {$ref: "#/components/schemas/Name"}
@@ -1344,6 +1354,7 @@ components:
         tag: {type: string, description: "Its tag, if E2B's SDK made it."}
         e2b_build: {type: string, description: "The id of the build, if E2B's SDK made it."}
         e2b_name: {type: string, description: "The name that E2B's SDK gave it, unless that is its own."}
+        privileged: {$ref: "#/components/schemas/Privileged"}
         allow_egress: {type: array, items: {type: string}, description: "HOST or HOST:PORT, where HOST is a name, *.DOMAIN, an IPv4 address or range, or * for the public internet"}
         egress_headers: {$ref: "#/components/schemas/EgressHeaders"}
         memory: {type: integer, format: int64, description: Bytes.}

@@ -46,6 +46,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [template-builds](template-builds.md): template builds.
 - [template-names](template-names.md): template names.
 - [containers-inside](containers-inside.md): podman and Docker inside an actor.
+- [privileged](privileged.md): how a guest gets the privileges that Docker needs, and why no checkpoint can carry them.
 - [core-files](core-files.md): core files and vmstat.
 - [split-requests](split-requests.md): cutting in the middle of a serial request to keep its sync, and `in_part`.
 - [rewind](rewind.md): rewinding an actor in place.

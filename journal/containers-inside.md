@@ -1,6 +1,6 @@
 # Podman and Docker inside an actor
 
-2027-01-08. Status: a record.
+2027-01-08. Status: a record. [Privileged guests](privileged.md) have since made Compose work.
 
 Projects with Compose or test containers want to run containers in an actor. Podman 4.3 runs and builds them with no change of ours, as an ordinary user and with `--network host`. Docker 20.10 runs them in a user namespace.
 Both kept their containers through a pause that dropped every cache. What stops Compose is the network: a container with one of its own has no way out, and finds no other by name.

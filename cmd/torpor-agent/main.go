@@ -88,6 +88,9 @@ func serve(user string, command []string) error {
 	if err != nil {
 		return err
 	}
+	if err := agent.MountCgroups(); err != nil {
+		fmt.Fprintln(os.Stderr, "torpor: the cgroups could not be mounted:", err) // Only containers need them.
+	}
 	workdir, _ := os.Getwd()
 	if workdir == "/" && !strings.Contains(os.Getenv(protocol.Stated), "PWD") {
 		workdir = ""

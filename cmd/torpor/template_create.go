@@ -130,6 +130,9 @@ func specFlags(flags *pflag.FlagSet, spec *actor.Spec) {
 	// --concurrent lets slow requests overlap. It is off because the guest must then guard its own state.
 	// Turn it on for a web app, or a server with long polls. See journal/concurrent-requests.md.
 	flags.BoolVar(&spec.Concurrent, "concurrent", false, "deliver requests to the template's own port at once, and not one at a time")
+	// --privileged lets Docker run. It is off because it opens more of the sentry. Turn it on for guests that run containers
+	// or mount buckets. See journal/privileged.md.
+	flags.BoolVar(&spec.Privileged, "privileged", false, "let the guest run containers and mount file systems")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
 	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,

@@ -49,6 +49,7 @@ func tenantFlags(cmd *cobra.Command) func() client.TenantSettings {
 	flags.Float64Var(&s.Limits.CPUs, "cpus", 0, "the most processors that it may give an actor (at first 8)")
 	flags.StringArrayVar(&s.Limits.AllowEgress, "allow-egress", nil,
 		"a `HOST[:PORT]` that its templates and webhook may reach (at first *); may be repeated. '' allows nothing")
+	privilegedFlag(flags, &s.Limits, "let its actors be privileged, if you trust it. =false takes that away from those that run too")
 	flags.Lookup("memory").DefValue = ""
 	flags.Lookup("disk").DefValue = ""
 	return func() client.TenantSettings {
@@ -102,12 +103,13 @@ func writeTenants(w io.Writer, tenants ...client.Tenant) {
 		}
 		return shown
 	}
-	fmt.Fprintln(w, "NAME\tACTORS\tSTORED\tWORKERS\tMEMORY\tDISK\tCPUS\tEGRESS")
+	fmt.Fprintln(w, "NAME\tACTORS\tSTORED\tWORKERS\tMEMORY\tDISK\tCPUS\tEGRESS\tPRIVILEGED")
 	for _, t := range tenants {
 		q, c := t.Quotas, t.Ceiling
 		stored := orAny(q.Stored, (*size)(&q.Stored))
 		fmt.Fprintf(w, "%s\t%v\t%v\t%v\t", t.Name, orAny(q.Actors, q.Actors), stored, orAny(int64(q.Workers), q.Workers))
-		fmt.Fprintf(w, "%v\t%v\t%v\t%s\n", (*size)(&c.Memory), (*size)(&c.Disk), c.CPUs, cmp.Or(strings.Join(c.AllowEgress, ","), "-"))
+		fmt.Fprintf(w, "%v\t%v\t%v\t", (*size)(&c.Memory), (*size)(&c.Disk), c.CPUs)
+		fmt.Fprintf(w, "%s\t%t\n", cmp.Or(strings.Join(c.AllowEgress, ","), "-"), c.Privileged)
 	}
 }
 

@@ -16,11 +16,14 @@ type Limits struct {
 	// EgressHeaders is as in Spec, and counts only if SetsHeaders is set.
 	EgressHeaders []EgressHeader
 	SetsHeaders   bool
+	// Privileged is as in Spec, and counts only if SetsPrivileged is set.
+	Privileged     bool `json:",omitzero"`
+	SetsPrivileged bool `json:",omitzero"`
 }
 
 // IsZero reports whether l sets no limit.
 func (l Limits) IsZero() bool {
-	return l.Memory == 0 && l.Disk == 0 && l.CPUs == 0 && !l.SetsEgress && !l.SetsHeaders
+	return l.Memory == 0 && l.Disk == 0 && l.CPUs == 0 && !l.SetsEgress && !l.SetsHeaders && !l.SetsPrivileged
 }
 
 // With returns l, with each limit that change sets replaced.
@@ -36,6 +39,10 @@ func (l Limits) With(change Limits) Limits {
 		l.EgressHeaders = change.EgressHeaders
 		l.SetsHeaders = true
 	}
+	if change.SetsPrivileged {
+		l.Privileged = change.Privileged
+		l.SetsPrivileged = true
+	}
 	return l
 }
 
@@ -49,6 +56,9 @@ func (s Spec) Limits() Limits {
 		SetsEgress:    true,
 		EgressHeaders: s.EgressHeaders,
 		SetsHeaders:   true,
+
+		Privileged:     s.Privileged,
+		SetsPrivileged: true,
 	}
 }
 
@@ -74,6 +84,7 @@ func (r Record) SnapshotSpec(t Template) Spec {
 	spec.CPUs = limits.CPUs
 	spec.AllowEgress = limits.AllowEgress
 	spec.EgressHeaders = limits.EgressHeaders
+	spec.Privileged = limits.Privileged
 	return spec
 }
 
@@ -148,6 +159,9 @@ func (c LimitChange) refuseRaise(now Limits) error {
 		return Errorf(Forbidden, "only an admin may raise an actor's limits, which are %d bytes of memory, %d of disk and %v cpus",
 			now.Memory, now.Disk, now.CPUs)
 	}
+	if to.Privileged && !now.Privileged {
+		return Errorf(Forbidden, "only an admin, or a tenant that an admin has allowed to, may make an actor or a template privileged")
+	}
 	// An entry that looks narrower may reach more: a host that is named outright may be a private one, and * never is.
 	reach, _ := SplitEgress(to.AllowEgress)
 	for _, entry := range reach {
@@ -167,7 +181,7 @@ func (c LimitChange) refuseRaise(now Limits) error {
 // Has reports whether each limit that want sets is the same in l.
 func (l Limits) Has(want Limits) bool {
 	with := l.With(want)
-	return with.Memory == l.Memory && with.Disk == l.Disk && with.CPUs == l.CPUs && with.SameNetwork(l)
+	return with.Memory == l.Memory && with.Disk == l.Disk && with.CPUs == l.CPUs && with.Privileged == l.Privileged && with.SameNetwork(l)
 }
 
 // SameNetwork reports whether two sets of limits allow the same hosts, and add the same headers.

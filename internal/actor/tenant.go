@@ -36,6 +36,8 @@ type Ceiling struct {
 	Disk        int64    `json:"disk"`
 	CPUs        float64  `json:"cpus"`
 	AllowEgress []string `json:"allow_egress"`
+	// Privileged lets the tenant's guests be privileged. Unlike the rest, it binds those that exist, and those that an admin makes.
+	Privileged bool `json:"privileged,omitempty"`
 }
 
 // DefaultCeiling returns that of a new tenant. It is a judgement, and leaves room for the uploads of E2B's builds.
@@ -49,7 +51,20 @@ func (c Ceiling) Over(l Limits) Limits {
 	l.Disk = max(l.Disk, c.Disk)
 	l.CPUs = max(l.CPUs, c.CPUs)
 	l.AllowEgress = slices.Concat(l.AllowEgress, c.AllowEgress)
+	l.Privileged = l.Privileged || c.Privileged
 	return l
+}
+
+// MayBePrivileged reports whether the tenant's guests may be privileged. The zero tenant stands for the admins.
+func (t Tenant) MayBePrivileged() bool { return t.Name == "" || t.Ceiling.Privileged }
+
+// CheckPrivileged refuses limits that would make an actor of the tenant's privileged, if it may not be. It binds admins too.
+func (t Tenant) CheckPrivileged(l Limits) error {
+	if !l.Privileged || t.MayBePrivileged() {
+		return nil
+	}
+	return Errorf(Forbidden, `tenant %q may have no privileged actor: give this one "privileged": false, `+
+		"or have an admin run torpor tenant set %[1]s --privileged", t.Name)
 }
 
 // These bound the other limits of a tenant's templates. They are judgements.

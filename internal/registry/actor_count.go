@@ -171,6 +171,9 @@ func (ts Tenants) admitTargets(ctx context.Context, want actor.ForkTargets, sour
 	if slices.ContainsFunc(names, func(id actor.ID) bool { return accounts.Of(id).ID != t.ID }) {
 		return ownership.Admission{}, actor.Errorf(actor.BadRequest, "these forks would not all have one owner: make a call for each tenant")
 	}
+	if err := t.CheckPrivileged(inherited.With(want.Limits.To)); err != nil {
+		return ownership.Admission{}, err
+	}
 	if t.Name != "" && want.Limits.OnlyLower {
 		if err := t.Ceiling.CheckNewActor(inherited.With(want.Limits.To), "actor", string(source)); err != nil {
 			return ownership.Admission{}, err

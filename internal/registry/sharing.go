@@ -124,8 +124,9 @@ func (ts Templates) ParentFor(ctx context.Context, name, from string, id actor.U
 // checkCeiling refuses a tenant's new actor of t, if it would have more than the tenant may have.
 func (as Accounts) checkCeiling(ctx context.Context, rec actor.Record, t actor.Template) error {
 	owner := as.Of(rec.ID)
-	if owner.Name == "" || isAdmins(ctx) {
-		return nil
+	limits := rec.Spec(t).Limits()
+	if err := owner.CheckPrivileged(limits); err != nil || owner.Name == "" || isAdmins(ctx) {
+		return err
 	}
-	return owner.Ceiling.CheckNewActor(rec.Spec(t).Limits(), "template", t.Name)
+	return owner.Ceiling.CheckNewActor(limits, "template", t.Name)
 }

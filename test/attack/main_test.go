@@ -32,6 +32,7 @@ const confinedEnv = "TORPOR_ATTACK_SCRATCH"
 var (
 	guestProgram = flag.String("guest", "", "testdata/guest, if it is already built")
 	lease        = flag.String("lease", "1m", "of the nodes. The default outlasts a stall of the machine, which would roll actors back")
+	privileged   = flag.Bool("privileged", false, "make every guest privileged")
 
 	scratch = os.Getenv(confinedEnv)
 )
@@ -73,6 +74,17 @@ func runConfined() error {
 	return cmd.Run()
 }
 
+// The attacks hold fixed ports and addresses, so their second run has namespaces of its own.
+func TestEveryAttackByAPrivilegedGuest(t *testing.T) {
+	t.Parallel()
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-privileged", "-guest", *guestProgram, "-lease", *lease,
+		"-test.skip", t.Name(), "-test.parallel=1", "-test.v")
+	cmd.Env = append(os.Environ(), confinedEnv+"=")
+	if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), "--- PASS: TestReach ") {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
 func ip(args ...string) error {
 	if out, err := exec.Command("ip", args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("ip %v: %w: %s", args, err, out)
@@ -102,6 +114,7 @@ func newCluster(t *testing.T, o localcluster.Options) testCluster {
 func (r testCluster) template(t *testing.T, spec client.Spec) string {
 	t.Helper()
 	name := rig.NewName("template")
+	spec.Privileged = *privileged
 	rig.Check(t, rig.CreateProgramTemplate(rig.Context(t, patience), r.Client, name, spec, *guestProgram))
 	return name
 }

@@ -107,6 +107,7 @@ func (t Template) Plan(ctx context.Context, api *client.Client) (*Plan, error) {
 	p.Spec = client.Spec{Warm: true, AllowEgress: base.Spec().AllowEgress}
 	if from.Template != nil {
 		p.Spec.AllowEgress = from.Template.AllowEgress
+		p.Spec.Privileged = from.Template.Privileged
 	}
 	p.dropRootsDefaults(from.Template)
 	if from.Template == nil || from.Config.User == "" {

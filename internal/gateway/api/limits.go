@@ -17,22 +17,27 @@ type limitsJSON struct {
 	Disk        *int64    `json:"disk,omitempty"`
 	CPUs        *float64  `json:"cpus,omitempty"`
 	AllowEgress *[]string `json:"allow_egress,omitempty"`
+	Privileged  *bool     `json:"privileged,omitempty"`
 
 	EgressHeaders *[]actor.EgressHeader `json:"egress_headers,omitempty"`
 }
 
 // limitsShape shows a client the fields of limitsJSON.
-const limitsShape = `some of {"memory": BYTES, "cpus": N, "disk": BYTES, "allow_egress": ["HOST", ...], ` +
+const limitsShape = `some of {"memory": BYTES, "cpus": N, "disk": BYTES, "privileged": BOOL, "allow_egress": ["HOST", ...], ` +
 	`"egress_headers": [{"host": "HOST", "name": "NAME", "value": "${secrets.NAME}"}, ...]}`
 
 func describeLimits(l actor.Limits) limitsJSON {
-	return limitsJSON{
+	j := limitsJSON{
 		Memory:        &l.Memory,
 		Disk:          &l.Disk,
 		CPUs:          &l.CPUs,
 		AllowEgress:   new(append([]string{}, l.AllowEgress...)),
 		EgressHeaders: new(actor.Redacted(l.EgressHeaders)),
 	}
+	if l.Privileged {
+		j.Privileged = &l.Privileged
+	}
+	return j
 }
 
 // requestedLimits returns the limits that a request sets, if they can work.
@@ -48,6 +53,10 @@ func (s *server) requestedLimits(r *http.Request, j limitsJSON) (l actor.Limits,
 	}
 	if j.CPUs != nil {
 		l.CPUs = *j.CPUs
+	}
+	if j.Privileged != nil {
+		l.Privileged = *j.Privileged
+		l.SetsPrivileged = true
 	}
 	if j.AllowEgress != nil {
 		l.AllowEgress = *j.AllowEgress
@@ -120,6 +129,9 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		if rec, err = s.record(r); err != nil {
 			return err
 		}
+		if err := s.checkPrivileged(r, rec.ID, req.Limits.To); err != nil {
+			return err
+		}
 		t, err := s.Registry.Templates().Of(r.Context(), rec)
 		req.UID = rec.UID
 		req.Limits.Template = t.Limits()
@@ -149,6 +161,15 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		return actor.Errorf(actor.Unconfirmed, "the limits are set, but the rest of the call failed (%v): repeat it", err)
 	}
 	return err
+}
+
+// checkPrivileged refuses to make an actor privileged if its tenant may have no such actor.
+func (s *server) checkPrivileged(r *http.Request, id actor.ID, to actor.Limits) error {
+	if !to.Privileged {
+		return nil
+	}
+	accounts, err := s.Registry.Tenants().Owning(r.Context(), id)
+	return cmp.Or(err, accounts.Of(id).CheckPrivileged(to))
 }
 
 // setLimits has the actor's holder change its limits, or the router if it has none.

@@ -24,7 +24,7 @@ type tenantJSON struct {
 }
 
 const tenantShape = `some of {"quotas": {"actors": N, "stored_bytes": BYTES, "workers": N}, ` +
-	`"limits": {"memory": BYTES, "disk": BYTES, "cpus": N, "allow_egress": ["HOST", ...]}}`
+	`"limits": {"memory": BYTES, "disk": BYTES, "cpus": N, "privileged": BOOL, "allow_egress": ["HOST", ...]}}`
 
 // tenantChange checks a request, and returns the function that applies it.
 func (s *server) tenantChange(r *http.Request, j tenantJSON) (func(*actor.Tenant), error) {
@@ -46,6 +46,7 @@ func (s *server) tenantChange(r *http.Request, j tenantJSON) (func(*actor.Tenant
 		}
 		l := t.Ceiling.Over(actor.Limits{}).With(limits)
 		t.Ceiling = actor.Ceiling{Memory: l.Memory, Disk: l.Disk, CPUs: l.CPUs, AllowEgress: append([]string{}, l.AllowEgress...)}
+		t.Ceiling.Privileged = l.Privileged
 	}, err
 }
 

@@ -70,6 +70,8 @@ type instance struct {
 	// policy and limits are those in force.
 	policy *network.Policy
 	limits actor.Limits
+	// privilege is nil for the guest that a template is made of, whose limits never change.
+	privilege *privilege
 
 	lineage lineage
 	rungs   rungs

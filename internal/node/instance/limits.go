@@ -63,6 +63,9 @@ func (inst *instance) SetLimits(to actor.Limits) error {
 			return fmt.Errorf("change the guest's limit on memory: %w", err)
 		}
 	}
+	if err := inst.unlessHalted(inst.privilege.ask(inst.sandbox, to.Privileged)); err != nil {
+		return fmt.Errorf("change the guest's privileges: %w", err)
+	}
 	inst.limits = to
 	return nil
 }

@@ -39,6 +39,8 @@ type Runtime struct {
 	ImageDir  string             // ImageDir is a folder on the disk, where parked guests keep their memory.
 	Metrics   *metrics.Metrics
 	Log       *slog.Logger
+	// TenantOf returns the tenant that owns an actor, or the zero one. It makes no call. If it is nil, there are no tenants.
+	TenantOf func(actor.ID) actor.Tenant
 	// NextRound paces the confirms of outbound traffic, as it does in node.Registry. If it is nil, none waits.
 	NextRound func() <-chan struct{}
 	// SpareRAM is the bytes of the guests' RAM that nobody holds. Its owner sets it again and again, and sweeps of files take from it.
@@ -75,8 +77,13 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	}
 	isNewActor := rec.Head.Root.IsZero() && !t.HoldsAnActor()
 	warmOnOtherBuild := image.Build() != "" && image.Build() != rt.NewestBuild()
-	if isNewActor && warmOnOtherBuild {
-		// The template was warmed on another build. A new actor boots its files instead, and so has every fix.
+	spec := rec.Spec(t)
+	askedPrivilege := spec.Privileged
+	allowed := func() bool { return rt.TenantOf == nil || rt.TenantOf(rec.ID).MayBePrivileged() }
+	spec.Privileged = askedPrivilege && allowed()
+	warmOtherwise := warmOnOtherBuild || image.Build() != "" && spec.Privileged != t.Privileged
+	if isNewActor && warmOtherwise {
+		// A new actor boots its files instead, and so has every fix, and the privileges that are its due.
 		if err := image.ForgetMemory(); err != nil {
 			image.Close()
 			return nil, err
@@ -90,13 +97,15 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	catchesUp := rec.Head.Awake && image.Build() != ""
 	thaws := catchesUp && !opts.frozen
 	opts.frozen = opts.frozen || catchesUp
-	inst, err := rt.start(ctx, image, rec.Spec(t), output, opts)
+	inst, err := rt.start(ctx, image, spec, output, opts)
 	if err == nil && catchesUp {
 		err = inst.catchUp(thaws)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("start from %s: %w", what, err)
 	}
+	inst.privilege = &privilege{allowed: allowed, given: spec.Privileged}
+	_ = inst.privilege.ask(inst.sandbox, askedPrivilege) // That fails only for a sandbox that has ended, which the node finds out.
 	return inst, nil
 }
 

@@ -168,6 +168,7 @@ type guestArgs struct {
 	Workdir      string
 	UID, GID     uint32
 	Groups       []uint32
+	Privileged   bool
 }
 
 func newGuestArgs(spec actor.Spec) (guestArgs, error) {
@@ -179,6 +180,8 @@ func newGuestArgs(spec actor.Spec) (guestArgs, error) {
 		Env:     spec.Env,
 		Workdir: spec.Workdir,
 		Groups:  spec.Groups,
+
+		Privileged: spec.Privileged,
 	}
 	// The sentry adds HOME, from the guest's /etc/passwd.
 	if !slices.ContainsFunc(a.Env, func(v string) bool { return strings.HasPrefix(v, "PATH=") }) {

@@ -1782,16 +1782,18 @@ func (x *Timer) GetSuspended() bool {
 }
 
 type Limits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Memory        int64                  `protobuf:"varint,1,opt,name=memory" json:"memory,omitempty"`
-	Disk          int64                  `protobuf:"varint,2,opt,name=disk" json:"disk,omitempty"`
-	Cpus          float64                `protobuf:"fixed64,3,opt,name=cpus" json:"cpus,omitempty"`
-	AllowEgress   []string               `protobuf:"bytes,4,rep,name=allow_egress,json=allowEgress" json:"allow_egress,omitempty"`
-	SetsEgress    bool                   `protobuf:"varint,5,opt,name=sets_egress,json=setsEgress" json:"sets_egress,omitempty"`
-	EgressHeaders []*EgressHeader        `protobuf:"bytes,6,rep,name=egress_headers,json=egressHeaders" json:"egress_headers,omitempty"`
-	SetsHeaders   bool                   `protobuf:"varint,7,opt,name=sets_headers,json=setsHeaders" json:"sets_headers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Memory         int64                  `protobuf:"varint,1,opt,name=memory" json:"memory,omitempty"`
+	Disk           int64                  `protobuf:"varint,2,opt,name=disk" json:"disk,omitempty"`
+	Cpus           float64                `protobuf:"fixed64,3,opt,name=cpus" json:"cpus,omitempty"`
+	AllowEgress    []string               `protobuf:"bytes,4,rep,name=allow_egress,json=allowEgress" json:"allow_egress,omitempty"`
+	SetsEgress     bool                   `protobuf:"varint,5,opt,name=sets_egress,json=setsEgress" json:"sets_egress,omitempty"`
+	EgressHeaders  []*EgressHeader        `protobuf:"bytes,6,rep,name=egress_headers,json=egressHeaders" json:"egress_headers,omitempty"`
+	SetsHeaders    bool                   `protobuf:"varint,7,opt,name=sets_headers,json=setsHeaders" json:"sets_headers,omitempty"`
+	Privileged     bool                   `protobuf:"varint,8,opt,name=privileged" json:"privileged,omitempty"`
+	SetsPrivileged bool                   `protobuf:"varint,9,opt,name=sets_privileged,json=setsPrivileged" json:"sets_privileged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Limits) Reset() {
@@ -1873,12 +1875,27 @@ func (x *Limits) GetSetsHeaders() bool {
 	return false
 }
 
+func (x *Limits) GetPrivileged() bool {
+	if x != nil {
+		return x.Privileged
+	}
+	return false
+}
+
+func (x *Limits) GetSetsPrivileged() bool {
+	if x != nil {
+		return x.SetsPrivileged
+	}
+	return false
+}
+
 type Ceiling struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Memory        int64                  `protobuf:"varint,1,opt,name=memory" json:"memory,omitempty"`
 	Disk          int64                  `protobuf:"varint,2,opt,name=disk" json:"disk,omitempty"`
 	Cpus          float64                `protobuf:"fixed64,3,opt,name=cpus" json:"cpus,omitempty"`
 	AllowEgress   []string               `protobuf:"bytes,4,rep,name=allow_egress,json=allowEgress" json:"allow_egress,omitempty"`
+	Privileged    bool                   `protobuf:"varint,5,opt,name=privileged" json:"privileged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1939,6 +1956,13 @@ func (x *Ceiling) GetAllowEgress() []string {
 		return x.AllowEgress
 	}
 	return nil
+}
+
+func (x *Ceiling) GetPrivileged() bool {
+	if x != nil {
+		return x.Privileged
+	}
+	return false
 }
 
 type Root struct {
@@ -4933,7 +4957,7 @@ const file_peer_proto_rawDesc = "" +
 	"\aclaimed\x18\f \x01(\fR\aclaimed\x12\x16\n" +
 	"\x06failed\x18\r \x01(\x03R\x06failed\x12\x16\n" +
 	"\x06undone\x18\x0e \x01(\x03R\x06undone\x12\x1c\n" +
-	"\tsuspended\x18\x0f \x01(\bR\tsuspended\"\xf1\x01\n" +
+	"\tsuspended\x18\x0f \x01(\bR\tsuspended\"\xba\x02\n" +
 	"\x06Limits\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
@@ -4942,12 +4966,19 @@ const file_peer_proto_rawDesc = "" +
 	"\vsets_egress\x18\x05 \x01(\bR\n" +
 	"setsEgress\x12@\n" +
 	"\x0eegress_headers\x18\x06 \x03(\v2\x19.torpor.peer.EgressHeaderR\regressHeaders\x12!\n" +
-	"\fsets_headers\x18\a \x01(\bR\vsetsHeaders\"l\n" +
+	"\fsets_headers\x18\a \x01(\bR\vsetsHeaders\x12\x1e\n" +
+	"\n" +
+	"privileged\x18\b \x01(\bR\n" +
+	"privileged\x12'\n" +
+	"\x0fsets_privileged\x18\t \x01(\bR\x0esetsPrivileged\"\x8c\x01\n" +
 	"\aCeiling\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
 	"\x04cpus\x18\x03 \x01(\x01R\x04cpus\x12!\n" +
-	"\fallow_egress\x18\x04 \x03(\tR\vallowEgress\"q\n" +
+	"\fallow_egress\x18\x04 \x03(\tR\vallowEgress\x12\x1e\n" +
+	"\n" +
+	"privileged\x18\x05 \x01(\bR\n" +
+	"privileged\"q\n" +
 	"\x04Root\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.torpor.peer.PackIDR\x04pack\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +

@@ -1,0 +1,57 @@
+package instance
+
+import (
+	"sync"
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
+)
+
+// privilegeEvery is how often a privileged guest's tenant is looked at, in the node's own copy. It is a judgement.
+const privilegeEvery = time.Second
+
+// privilege keeps a guest privileged exactly while its limits ask for that, and its tenant is allowed it.
+// Every start of an actor passes through here, so no way of making one gets round its tenant.
+type privilege struct {
+	allowed func() bool
+
+	mu       sync.Mutex
+	asked    bool // asked is what the limits say.
+	given    bool // given is what the sandbox was last told.
+	watching bool
+}
+
+// ask records what the limits say, and tells the sandbox of any change.
+func (p *privilege) ask(s *gvisor.Sandbox, asked bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.asked = asked
+	if asked && !p.watching {
+		p.watching = true
+		go p.watch(s)
+	}
+	return p.tellLocked(s)
+}
+
+func (p *privilege) tellLocked(s *gvisor.Sandbox) error {
+	now := p.asked && p.allowed()
+	if now == p.given {
+		return nil
+	}
+	p.given = now
+	return s.SetPrivileged(now)
+}
+
+// watch follows the tenant until the sandbox ends.
+func (p *privilege) watch(s *gvisor.Sandbox) {
+	for {
+		select {
+		case <-s.Done():
+			return
+		case <-time.After(privilegeEvery):
+		}
+		p.mu.Lock()
+		_ = p.tellLocked(s) // That fails only for a sandbox that has ended.
+		p.mu.Unlock()
+	}
+}
