@@ -8,11 +8,14 @@ import (
 // This file makes loading a stage before the worker.
 //
 // A wake from packs spends its first tenth of a second on its restore and its faults, and a worker that it holds meanwhile
-// is mostly idle. So if no worker is free, a few such wakes begin without one. Each keeps its place in the line, and is stopped
+// is mostly idle. So if no worker is free or idle, a few such wakes begin without one. Each keeps its place in the line, and is stopped
 // if it has loaded before its turn has come. One that loads on a worker hands that to a waiter that can use it now.
 //
 // The stage is small, because a request in it is delivered, and can no longer be refused or try another node.
 // It is only for wakes that have their RAM, and a quota counts a wake from its start. journal/overload.md has what it gains.
+
+// usualLoad is about how long a small actor takes from the start of its wake until it has loaded.
+const usualLoad = 150 * time.Millisecond
 
 // stage is the part of a tally that counts the wakes which have begun, and have no worker yet.
 type stage[K comparable] struct {
@@ -38,11 +41,27 @@ func (t *Table[K]) stageRoom(c *tally[K], e *entry[K]) int {
 	return t.stageSize() - c.staged
 }
 
+// hasIdleWorker reports whether an idle actor is left to give its worker to the next waiter. That takes only a moment.
+func (c *tally[K]) hasIdleWorker() bool { return len(c.idle) > c.contenders+len(c.loaders) }
+
 // mayEnterStage reports whether a waiter that has RAM and no worker should begin to load.
-// One that may soon try another node does so only if an idle actor's worker is coming for it.
-func (t *Table[K]) mayEnterStage(c *tally[K], e *entry[K]) bool {
-	workerComing := len(c.idle) > c.contenders+len(c.loaders)
-	return t.stageRoom(c, e) > 0 && (!e.MayMove || workerComing)
+// One that may soon try another node does so only if a worker here is likely to be free once it has loaded.
+func (t *Table[K]) mayEnterStage(c *tally[K], e *entry[K], now time.Time) bool {
+	if t.stageRoom(c, e) <= 0 || c.hasIdleWorker() {
+		return false
+	}
+	return !e.MayMove || c.endingSoon(now) > max(c.staged, c.insisting+len(c.loaders))
+}
+
+// endingSoon counts the requests on workers that are known to be long, and to end within usualLoad.
+func (c *tally[K]) endingSoon(now time.Time) (n int) {
+	for _, e := range c.busy {
+		left := e.Length - now.Sub(e.granted)
+		if e.Length > usualLoad && -usualLoad < left && left < usualLoad {
+			n++
+		}
+	}
+	return n
 }
 
 // countStaged adds an actor to the stage's counts, or takes it out of them if by is -1.
@@ -73,7 +92,7 @@ func (c *tally[K]) countLoader(e *entry[K]) {
 // takeFromLoader frees the worker of the latest actor that is loading on one, for a waiter that is not, and reports whether it did.
 // That needs room in the stage, unless the waiter leaves it. A storm takes no worker from an active actor.
 func (t *Table[K]) takeFromLoader(c *tally[K], waiter *entry[K]) bool {
-	if waiter.Loading {
+	if waiter.Loading || c.hasIdleWorker() {
 		return false
 	}
 	var latest *entry[K]

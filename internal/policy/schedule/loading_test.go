@@ -63,13 +63,26 @@ func TestSomeWakesDoNotLoadWithoutAWorker(t *testing.T) {
 	}
 }
 
-func TestAWakeLoadsWhileAnIdleActorGivesUpItsWorker(t *testing.T) {
+// Otherwise a short request could end before the worker came, and leave its actor asleep beside a free worker.
+func TestAWakeWaitsForTheWorkerOfAnIdleActor(t *testing.T) {
 	table := busyTable()
 	table.Update("busy", State{Wants: true, Awake: true, Idle: true, Bytes: 100})
-	s := loads(0)
-	s.MayMove = true
-	table.Update("wake", s)
-	wantOrders(t, table, map[string]Order{"busy": Yield, "wake": Load})
+	table.Update("wake", loads(0))
+	wantOrders(t, table, map[string]Order{"busy": Yield, "wake": None})
+}
+
+func TestAWakeThatMayMoveLoadsOnlyIfAWorkerIsAboutToBeFree(t *testing.T) {
+	for age, want := range map[time.Duration]Order{0: None, time.Second - usualLoad/2: Load, 2 * time.Second: None} {
+		table := busyTable()
+		table.Update("busy", State{Wants: true, Awake: true, Bytes: 100, Length: time.Second})
+		s := loads(0)
+		s.MayMove = true
+		table.Update("wake", s)
+		table.Plan(start.Add(age))
+		if got := table.Order("wake"); got != want {
+			t.Errorf("%v into a request of 1 s, the wake has order %d, want %d", age, got, want)
+		}
+	}
 }
 
 func TestAnActiveActorLoadsThoughAStormFillsTheStage(t *testing.T) {

@@ -279,7 +279,7 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 			t.letIn(c, e, now)
 			c.seat(e, now)
 			continue
-		case t.mayEnterStage(c, e):
+		case t.mayEnterStage(c, e, now):
 			t.letIn(c, e, now)
 			c.addLoader(e)
 			continue
