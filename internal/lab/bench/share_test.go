@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/internal/lab/workload"
 )
@@ -122,5 +125,20 @@ func TestAStormNeedsColdActors(t *testing.T) {
 	}
 	if _, err := sh.Play(t.Context(), stormyLoad); err == nil || !strings.Contains(err.Error(), "have been woken") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFillIsNotKeptAfterARollback(t *testing.T) {
+	t.Parallel()
+	for _, rollbacks := range []string{"0", "1"} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Torpor-Rollbacks", rollbacks)
+			_, _ = io.WriteString(w, "{}")
+		}))
+		defer node.Close()
+		r := &run{target: &target{routers: []*client.Client{client.New(node.URL, "token")}, usableRouters: 1}}
+		if err := r.keepFill(t.Context(), &benchActor{id: "a"}); (err == nil) != (rollbacks == "0") {
+			t.Errorf("after %s rollbacks, the fill ended with %v", rollbacks, err)
+		}
 	}
 }
