@@ -21,6 +21,8 @@ type Members struct {
 	Missing []Member `json:"missing,omitempty"`
 	// Obstacles is set only by MayStop and Census, and has the reasons against Ready that no member shows.
 	Obstacles []string `json:"obstacles,omitempty"`
+	// Format is the one that the cluster writes. During an upgrade, some Members have a later one. MayStop leaves it out.
+	Format int `json:"format,omitempty"`
 	// Unreleased is set in a restored cluster that fires no timers or webhooks yet. It does not count for Ready.
 	Unreleased bool `json:"unreleased,omitempty"`
 }
@@ -64,4 +66,12 @@ func (c *Client) Census(ctx context.Context) (m Members, err error) {
 func (c *Client) MayStop(ctx context.Context, machine, zone string) (m Members, err error) {
 	_, err = c.callAPI(ctx, http.MethodGet, "/v1/members?"+url.Values{"machine": {machine}, "zone": {zone}}.Encode(), nil, &m)
 	return m, err
+}
+
+// FinishUpgrade raises the cluster's format to that of its programs, and returns it. The upgrade can then no longer be undone.
+// The error has the code Conflict while any process is down, or runs an earlier release.
+func (c *Client) FinishUpgrade(ctx context.Context) (format int, err error) {
+	var answer struct{ Format int }
+	_, err = c.callAPI(ctx, http.MethodPost, "/v1/upgrade/finish", nil, &answer)
+	return answer.Format, err
 }

@@ -864,6 +864,7 @@ paths:
                 type: object
                 properties:
                   ready: {type: boolean}
+                  format: {type: integer, description: The format that the cluster writes.}
                   unreleased: {type: boolean, description: "Set in a restored cluster that fires no timers or webhooks yet. It does not count for `ready`."}
                   obstacles: {type: array, items: {type: string}, description: "Why the machine or zone may not stop, or what the census has found."}
                   missing:
@@ -887,6 +888,22 @@ paths:
                         addr: {type: string}
                         state: {type: string, enum: [serving, leading, retiring, draining, drained, filling, ignored, full, down]}
                         problem: {type: string}
+                        format: {type: integer, description: "That of the process's program, if it has said."}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/upgrade/finish:
+    post:
+      summary: Raise the cluster's format to that of its programs
+      description: It gives 409 while any process is down, or runs an earlier release.
+      responses:
+        "200":
+          description: The upgrade can no longer be undone.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  format: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
 
   /readyz:

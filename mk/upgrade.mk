@@ -2,3 +2,8 @@
 .PHONY: old-builds
 old-builds:
 	@test/upgrade/build.sh
+
+# It also rolls a cluster from today's program to one with the next format.
+.PHONY: next-build
+next-build:
+	@test/upgrade/next.sh

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
@@ -78,6 +79,9 @@ func (r *role) begin() (err error) {
 		if err := syncSecret(path); err != nil {
 			return fmt.Errorf("sync --secret-file: %w", err)
 		}
+	}
+	if err := r.keys.NameFormat(actor.Format); err != nil {
+		return err
 	}
 	os.Unsetenv("TORPOR_SECRET") // Child processes must not inherit the secret.
 	setPath()

@@ -39,6 +39,10 @@ func statusCommand() *cobra.Command {
 			found = append(found, "this restored cluster fires no timers or webhooks: unless it is a drill, run `torpor backup release`")
 		}
 		value := map[string]any{"nodes": nodes, "overview": overview, "problems": found}
+		upgrade := upgradeOf(members)
+		if upgrade != nil {
+			value["upgrade"] = upgrade
+		}
 		if overviewErr != nil {
 			value["overview"] = nil
 		}
@@ -56,6 +60,9 @@ func statusCommand() *cobra.Command {
 			}
 			if len(found) > 0 {
 				fmt.Fprintf(w, "\nPROBLEMS\n%s\n", strings.Join(found, "\n"))
+			}
+			if upgrade != nil {
+				upgrade.write(w)
 			}
 			if overviewErr != nil {
 				fmt.Fprintf(w, "\nThere are no figures for actors just now: %v\n", overviewErr)

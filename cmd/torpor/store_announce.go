@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/admin/enroll"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 )
 
 func init() { register("store", storeAnnounceCommand) }
@@ -19,6 +20,8 @@ func storeAnnounceCommand() *cobra.Command {
 		Short:  "Tell a registry that has been emptied that a store server holds data",
 		Args:   takes(0),
 		Hidden: true,
-		RunE:   func(cmd *cobra.Command, _ []string) error { return enroll.RunAnnouncer(cmd.Context(), os.Stdin) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return enroll.RunAnnouncer(cmd.Context(), os.Stdin, localcluster.FollowFormat)
+		},
 	}
 }

@@ -211,6 +211,7 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 		Addr:      cfg.PeerAddr,
 		Machine:   cfg.Machine,
 		Workers:   cfg.Workers,
+		Format:    actor.Format,
 		Addresses: strings.Join(append([]string{network.OwnAddresses()}, cfg.DenyEgress...), " "),
 	}
 	d.addresses.Add(d.self.Addresses)

@@ -2,8 +2,13 @@ package daemon
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -13,16 +18,40 @@ const markFormatTimeout = 5 * time.Second
 
 const olderNodePoll = 250 * time.Millisecond
 
-// agreeOnFormat records this node's format in the registry and in the store, before the node saves anything in it.
-// An earlier Torpor then refuses both. One that still runs would not, so this waits until it has stopped.
+// askFormatTimeout is how long a process has to say which format its program has. It is a judgement.
+const askFormatTimeout = 2 * time.Second
+
+// agreeOnFormat learns the cluster's format, or raises it, and records it in the store before the node saves anything in it.
+// An earlier Torpor then refuses both the registry and the store.
 func (d *daemon) agreeOnFormat(ctx context.Context) error {
+	if err := d.awaitWritableFormat(ctx); err != nil {
+		return err
+	}
+	marked := actor.WrittenFormat()
+	d.markStoreFormat(ctx)
+	stop := actor.WhenFormatRises(func() {
+		if marked != actor.Format {
+			d.markStoreFormat(d.lifetime)
+		}
+	})
+	d.atExit(func() error {
+		stop()
+		return nil
+	})
+	return nil
+}
+
+// awaitWritableFormat raises a format that this program cannot write, once every older node has stopped.
+// A node that stands alone has no other to wait for, so it always raises the format.
+func (d *daemon) awaitWritableFormat(ctx context.Context) error {
 	for told := ""; ; {
-		older, err := d.registry.RaiseFormat(ctx, d.Name)
-		if err != nil {
+		format, err := d.registry.Format(ctx)
+		if err != nil || format >= actor.PreviousFormat && len(d.Registry) > 0 {
 			return err
 		}
-		if older == "" {
-			break
+		older, err := d.registry.RaiseFormat(ctx, d.Name)
+		if err != nil || older == "" {
+			return err
 		}
 		if older != told {
 			d.Log.Warn("this node waits until each node of an earlier format has stopped: stop them all", "one", older)
@@ -30,11 +59,52 @@ func (d *daemon) agreeOnFormat(ctx context.Context) error {
 		}
 		_ = wait.Sleep(ctx, olderNodePoll) // If ctx has ended, the next try fails.
 	}
-	// A node starts even if the store refuses, because it may be needed to delete actors. The next start tries again.
+}
+
+// markStoreFormat only warns of a failure, because the node may be needed to delete actors. The next start tries again.
+func (d *daemon) markStoreFormat(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, markFormatTimeout)
 	defer cancel()
 	if err := store.MarkFormat(ctx, d.store); err != nil {
 		d.Log.Warn("cannot record the format in the store", "error", err)
 	}
-	return nil
+}
+
+// membersWithFormats is membersAndStore, and also asks each process that answers for its program's format.
+func (d *daemon) membersWithFormats(ctx context.Context) ([]actor.Member, error) {
+	members, err := d.membersAndStore(ctx)
+	var asking errgroup.Group
+	asking.SetLimit(512)
+	for i, m := range members {
+		if m.State != "down" && !m.IsWholeStore() {
+			asking.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, askFormatTimeout)
+				defer cancel()
+				members[i].Format, _ = d.Keys.FormatAt(ctx, m.Addr) // One that does not say counts as behind.
+				return nil
+			})
+		}
+	}
+	_ = asking.Wait()
+	return members, err
+}
+
+// finishUpgrade raises the cluster's format to that of its programs, if they all have the same.
+func (d *daemon) finishUpgrade(ctx context.Context) error {
+	members, err := d.membersWithFormats(ctx)
+	if err != nil {
+		return err
+	}
+	missing, err := d.registry.Nodes().Missing(ctx)
+	if err != nil {
+		return err
+	}
+	newest, behind := actor.Behind(slices.Concat(members, missing))
+	if len(behind) > 0 {
+		return actor.Errorf(actor.Conflict, "every process must first run a Torpor of format %d: %s", newest, strings.Join(behind, "; "))
+	}
+	if err := d.registry.SwitchFormat(ctx); err != nil {
+		return err
+	}
+	return d.registry.AwaitCatalog(ctx, 0, true) // A rebuild must not bring the earlier format back.
 }

@@ -13,27 +13,33 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 )
 
-// formatKey holds the latest format of any node that has joined the cluster. A node of format 4 heeds it too.
+// formatKey holds the format that the cluster writes. A node of format 4 heeds it too.
 const formatKey = logmark.FormatKey
 
-// CheckFormat returns an error that wraps actor.ErrTooNew if a node of a later format has joined the cluster. It writes nothing.
+// Format returns the cluster's format, or 0 if it is new or of format 3. The error wraps actor.ErrTooNew if that is a later one.
+func (r *Registry) Format(ctx context.Context) (uint64, error) {
+	format, _, err := r.readFormat(ctx)
+	return format, err
+}
+
+// CheckFormat returns the error of Format.
 func (r *Registry) CheckFormat(ctx context.Context) error {
-	_, _, err := r.readFormat(ctx)
+	_, err := r.Format(ctx)
 	return err
 }
 
-// CheckSameFormat is CheckFormat, and also refuses a cluster whose nodes have all been of earlier formats.
+// CheckSameFormat is CheckFormat, and also refuses a cluster whose format this program cannot write.
 func (r *Registry) CheckSameFormat(ctx context.Context) error {
-	format, _, err := r.readFormat(ctx)
-	if err == nil && format < actor.Format {
+	format, err := r.Format(ctx)
+	if err == nil && format < actor.PreviousFormat {
 		return fmt.Errorf("no node of this Torpor's format, %d, has run in the cluster: use the torpor that its nodes run, "+
 			"or start them with this one", actor.Format)
 	}
 	return err
 }
 
-// RaiseFormat is CheckFormat, and also keeps processes of earlier formats from starting, or from going on.
-// While one of those has a lease under another name than self, it only returns that name.
+// RaiseFormat gives the cluster this program's format, which keeps processes of earlier formats from starting, or from going on.
+// While any node has a lease under another name than self, it only returns that name.
 func (r *Registry) RaiseFormat(ctx context.Context, self string) (older string, _ error) {
 	nodes, own := prefixed(nodePrefix), bootsOf(self)
 	before, after := span{nodes.from, own.from}, span{own.to, nodes.to}
@@ -49,16 +55,50 @@ func (r *Registry) RaiseFormat(ctx context.Context, self string) (older string, 
 		if older, _, _ = strings.Cut(name, "\x00"); older != "" {
 			return older, nil
 		}
-		raise := &pb.TxnRequest{
-			Compare: when(unchanged(formatKey, revision), empty(before), empty(after)),
-			// A registry that has no format may be of format 3, and not new. So its identity changes too.
-			Success: do(put(formatKey, []byte(strconv.Itoa(actor.Format))),
-				put(identityKey, []byte(r.identity+logmark.Raised+strconv.Itoa(actor.Format)))),
-		}
-		if _, err := r.txn(ctx, raise); err != nil {
-			return "", fmt.Errorf("record the cluster's format: %w", err)
+		if err := r.raiseIf(ctx, unchanged(formatKey, revision), empty(before), empty(after)); err != nil {
+			return "", err
 		}
 	}
+}
+
+// SwitchFormat is RaiseFormat for a cluster that serves. It fails if a node of an earlier format has a lease.
+// One that takes a lease later is refused: see Session.take.
+func (r *Registry) SwitchFormat(ctx context.Context) error {
+	leases := prefixed(nodePrefix)
+	for {
+		resp, err := r.read(ctx, get(formatKey), getSpan(leases))
+		if err != nil {
+			return err
+		}
+		if format, err := formatIn(one(resp, 0)); err != nil || format == actor.Format {
+			return err
+		}
+		nodes, err := decodeAll(all(resp, 1), decodeJSON[actor.Node])
+		if err != nil {
+			return err
+		}
+		for _, n := range nodes {
+			if n.Format < actor.Format {
+				return actor.Errorf(actor.Conflict, "the node %s must first run a Torpor of format %d", n.Node, actor.Format)
+			}
+		}
+		noneJoined := modified(leases.from, pb.Compare_LESS, resp.Header.Revision+1)
+		noneJoined.RangeEnd = []byte(leases.to)
+		if err := r.raiseIf(ctx, unchanged(formatKey, one(resp, 0).GetModRevision()), noneJoined); err != nil {
+			return err
+		}
+	}
+}
+
+// raiseIf records this program's format, if the conditions hold.
+func (r *Registry) raiseIf(ctx context.Context, conditions ...*pb.Compare) error {
+	format := strconv.Itoa(actor.Format)
+	// A registry that has no format may be of format 3, and not new. So its identity changes too.
+	writes := do(put(formatKey, []byte(format)), put(identityKey, []byte(r.identity+logmark.Raised+format)))
+	if _, err := r.txn(ctx, &pb.TxnRequest{Compare: conditions, Success: writes}); err != nil {
+		return fmt.Errorf("record the cluster's format: %w", err)
+	}
+	return nil
 }
 
 func (r *Registry) readFormat(ctx context.Context) (format uint64, revision int64, err error) {
@@ -71,7 +111,7 @@ func (r *Registry) readFormat(ctx context.Context) (format uint64, revision int6
 	return format, kv.GetModRevision(), err
 }
 
-// formatIn decodes the row of formatKey, which may be nil. Any error wraps actor.ErrTooNew.
+// formatIn decodes the row of formatKey, which may be nil, and has this process write that format. Any error wraps actor.ErrTooNew.
 func formatIn(kv *mvccpb.KeyValue) (format uint64, err error) {
 	if kv == nil {
 		return 0, nil
@@ -79,6 +119,7 @@ func formatIn(kv *mvccpb.KeyValue) (format uint64, err error) {
 	if format, err = strconv.ParseUint(string(kv.Value), 10, 64); err != nil {
 		return 0, fmt.Errorf("the registry has the unknown format %.20q: %w", kv.Value, actor.ErrTooNew)
 	}
+	actor.NoteClusterFormat(format)
 	return format, actor.CheckFormat("the registry", format)
 }
 
@@ -91,7 +132,7 @@ func (r *Registry) storedIdentity() string {
 }
 
 // txnIfSame runs a transaction, on the further condition that the registry is still this client's.
-// A raise to this client's own format leaves it so.
+// A raise to a format that this client can write leaves it so, and the client learns of that before it can read what has followed.
 func (r *Registry) txnIfSame(ctx context.Context, also []*pb.Compare, ops []*pb.RequestOp) (*pb.TxnResponse, error) {
 	for {
 		expected := r.storedIdentity()
@@ -101,7 +142,16 @@ func (r *Registry) txnIfSame(ctx context.Context, also []*pb.Compare, ops []*pb.
 			return resp, err
 		}
 		found := string(one(resp, 0).GetValue())
-		if found == expected || found != r.identity+logmark.Raised+strconv.Itoa(actor.Format) {
+		raisedTo, isRaise := strings.CutPrefix(found, r.identity+logmark.Raised)
+		if found == expected || !isRaise {
+			return resp, nil
+		}
+		format, err := formatIn(&mvccpb.KeyValue{Value: []byte(raisedTo)})
+		if err != nil {
+			r.Disown(err)
+		}
+		_, known, _ := strings.Cut(expected, logmark.Raised)
+		if before, _ := strconv.ParseUint(known, 10, 64); err != nil || format < max(before, actor.PreviousFormat) {
 			return resp, nil
 		}
 		r.raisedIdentity.Store(&found)

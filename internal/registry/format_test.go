@@ -111,3 +111,29 @@ func TestTheFirstRecordOfAFormatLocksOutClientsOfFormat3(t *testing.T) {
 	must(r.RaiseFormat(ctx, ann.Node))
 	equal(t, "whether an old member would serve it then", must(r.pool.txn(ctx, asOfOld)).Succeeded, false)
 }
+
+func TestTheFormatIsNotSwitchedWhileAnOlderNodeHasALease(t *testing.T) {
+	r, ctx := start(t)
+	must(r.run(ctx, put(formatKey, []byte(strconv.Itoa(actor.Format-1)))))
+	must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Format: actor.Format}, time.Hour))
+	older := must(r.Nodes().Join(ctx, actor.Node{Holder: bob, Format: actor.Format - 1}, time.Hour))
+	err := r.SwitchFormat(ctx)
+	equal(t, "whether the refusal names it", actor.CodeOf(err) == actor.Conflict && strings.Contains(err.Error(), bob.Node), true)
+	equal(t, "the format", must(r.Format(ctx)), uint64(actor.Format-1))
+
+	check(older.Leave(ctx))
+	check(r.SwitchFormat(ctx))
+	equal(t, "the format then", must(r.Format(ctx)), uint64(actor.Format))
+	equal(t, "whether the other node has its lease", must(r.Nodes().HasLease(ctx, ann.Node)), true)
+}
+
+func TestAClientStopsAtALaterFormatAndAtAnUndoneRaise(t *testing.T) {
+	for format, want := range map[int]error{actor.Format + 1: actor.ErrTooNew, actor.Format - 1: ErrReplaced} {
+		r, ctx := start(t)
+		must(r.RaiseFormat(ctx, ann.Node))
+		must(r.run(ctx, put(identityKey, []byte(r.identity+logmark.Raised+strconv.Itoa(format)))))
+		_, err := r.read(ctx, get(clusterKey))
+		equal(t, "whether it is refused", errors.Is(err, ErrReplaced), true)
+		equal(t, "whether it says why", errors.Is(r.WhyReplaced(), want), true)
+	}
+}

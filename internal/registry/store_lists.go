@@ -79,12 +79,13 @@ func datedIn(resp *pb.TxnResponse) actor.StoreList {
 
 // lookAtList reads the list and its date at one revision. It spares the member the list itself if that is as in previous.
 func lookAtList(ctx context.Context, c *grpc.ClientConn, previous listLook) (listLook, error) {
-	gets := append(getListsDate(), get(identityKey), get(storesChangedKey))
+	gets := append(getListsDate(), get(identityKey), get(storesChangedKey), get(formatKey))
 	read := func(gets ...*pb.RequestOp) (listLook, *pb.TxnResponse, error) {
 		resp, err := pb.NewKVClient(c).Txn(ctx, &pb.TxnRequest{Success: gets})
 		if err != nil {
 			return listLook{}, nil, err
 		}
+		_, _ = formatIn(one(resp, 5)) // A store server goes on serving in a cluster of a later format.
 		change := string(one(resp, 3).GetValue()) + " " + string(one(resp, 4).GetValue())
 		return listLook{list: datedIn(resp), from: c, revision: resp.Header.Revision, change: change}, resp, nil
 	}

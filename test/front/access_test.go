@@ -38,6 +38,7 @@ var whoMay = map[string]string{
 
 	"GET /v1/nodes": "ar", "GET /v1/nodes/{name}": "ar", "POST /v1/nodes/{name}/drain": "a", "DELETE /v1/nodes/{name}/drain": "a",
 	"GET /v1/members": "ar", "GET /v1/revision": "artpox", "GET /v1/overview": "ar", "GET /metrics": "ar",
+	"POST /v1/upgrade/finish": "a",
 }
 
 // It goes through the spec, so a call that is added with no row fails it.

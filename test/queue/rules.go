@@ -35,7 +35,7 @@ var wedgingTests = []string{
 
 // keepsDeadlines reports whether a test holds a cluster under a fixed load to deadlines by the wall clock.
 func keepsDeadlines(dir, test string) bool {
-	return dir == "test/faults" && strings.Contains(test, "Scenarios")
+	return dir == "test/faults" && strings.Contains(test, "Scenarios") || dir == "test/upgrade" && strings.HasSuffix(test, "UnderLoad")
 }
 
 // failsOnOneCore reports whether a test has a limit that one core may not meet, so that it claims as many as a scenario.
@@ -107,16 +107,20 @@ func targetsOf(p testPackage, test string) []string {
 	if p.dir == "test/upgrade" || p.dir == "test/knownissues" && strings.Contains(test, "OldBuild") {
 		targets = append(targets, "old-builds")
 	}
+	if strings.Contains(test, "NextFormat") {
+		targets = append(slices.DeleteFunc(targets, func(t string) bool { return t == "old-builds" }), "next-build")
+	}
 	return targets
 }
 
 // targetsBefore lists the targets that must have been made before a job or a package's tests begin, since they write
 // files that those use. It adds none to a run.
 var targetsBefore = map[string][]string{
-	"make base":      {"build"},
-	"make lint":      {"build", "test-tools"}, // It walks through their folders.
-	"internal/lint":  {"build", "test-tools"},
-	"make vulncheck": {"build", "test-tools"},
+	"make next-build": {"build"},
+	"make base":       {"build"},
+	"make lint":       {"build", "test-tools"}, // It walks through their folders.
+	"internal/lint":   {"build", "test-tools"},
+	"make vulncheck":  {"build", "test-tools"},
 }
 
 // These are the needs of what the table does not know. A new system test is taken for a cluster of four nodes at work.
@@ -131,6 +135,7 @@ var (
 	targetNeeds = map[string]needs{
 		"build":      {seconds: 100, cores: 8, mib: 8192},
 		"base":       {seconds: 1, cores: 1, mib: 1024},
+		"next-build": {seconds: 30, cores: 4, mib: 4096},
 		"old-builds": {seconds: 100, cores: 4, mib: 8192},
 		"lint":       {seconds: 100, cores: 4, mib: 8192},
 	}

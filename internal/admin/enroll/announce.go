@@ -57,11 +57,13 @@ func StartAnnouncer(cmd *exec.Cmd, s actor.StoreServer, join []string, keys *tru
 }
 
 // RunAnnouncer is the work of the process that StartAnnouncer starts. It returns when input or ctx ends.
-func RunAnnouncer(ctx context.Context, input io.Reader) error {
+// It first calls followFormat with the server's folder.
+func RunAnnouncer(ctx context.Context, input io.Reader, followFormat func(dir string)) error {
 	var o orders
 	if err := json.NewDecoder(input).Decode(&o); err != nil {
 		return err
 	}
+	followFormat(o.Server.Dir)
 	keys, err := trust.New(o.Secret)
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ func enrolAndAnnounce(t *testing.T, member registrytest.Server) (dir string) {
 	Must(t, Store(t.Context(), s, s.Dir, true, join, member.Keys, slog.New(slog.DiscardHandler)))
 	input, feed := io.Pipe()
 	var running sync.WaitGroup
-	running.Go(func() { _ = RunAnnouncer(context.Background(), input) })
+	running.Go(func() { _ = RunAnnouncer(context.Background(), input, func(string) {}) })
 	t.Cleanup(running.Wait)
 	t.Cleanup(func() { feed.Close() })
 	Must(t, json.NewEncoder(feed).Encode(orders{Server: s, Join: join, Secret: member.Keys.Secret()}))

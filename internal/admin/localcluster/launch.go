@@ -157,6 +157,22 @@ func (r *Running) Restart(name string, env ...string) error {
 	})
 }
 
+// SetProgram has a process run another program from its next Restart on.
+func (r *Running) SetProgram(name, program string) error {
+	return withInfoLock(r.dir, func() error {
+		info, err := Read(r.dir)
+		if err != nil {
+			return err
+		}
+		for _, p := range info.Processes {
+			if p.Name == name {
+				p.Argv[0] = program
+			}
+		}
+		return writeJSON(infoPath(r.dir), info)
+	})
+}
+
 // Ready returns once a process serves.
 func (r *Running) Ready(ctx context.Context, name string) error {
 	p, err := r.process(name)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,7 @@ func LockDir(dir string) (Lock, error) {
 	for {
 		err := unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 		if err == nil {
+			actor.WhenFormatRises(func() { _ = claimFormat(fd, dir) })
 			return Lock{fd}, claimFormat(fd, dir)
 		}
 		busy := errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES)
@@ -50,11 +52,16 @@ func LockDir(dir string) (Lock, error) {
 	}
 }
 
-// formatLine is what a folder's lock file holds: the latest format of any program that has used the folder.
+// formatLine is what a folder's lock file holds: the latest format that any program has written in the folder.
 const formatLine = "format %d\n"
 
-// claimFormat checks the format in a lock file, and raises it to this program's.
+// claiming keeps an earlier format from being written over a later one.
+var claiming sync.Mutex
+
+// claimFormat checks the format in a lock file, and raises it to the one that this process writes.
 func claimFormat(fd int, dir string) error {
+	claiming.Lock()
+	defer claiming.Unlock()
 	line := make([]byte, 32)
 	n, err := unix.Pread(fd, line, 0)
 	if err != nil {
@@ -62,12 +69,22 @@ func claimFormat(fd int, dir string) error {
 	}
 	var format uint64
 	fmt.Sscanf(string(line[:n]), formatLine, &format) // The file is empty if it is new, or from before format 5.
-	if format >= actor.Format {
+	if format >= actor.WrittenFormat() {
 		return actor.CheckFormat("the folder "+dir, format)
 	}
 	// A full disk must not keep a process from starting, since it may be needed to make room. The registry and the store say so too.
-	_, _ = unix.Pwrite(fd, fmt.Appendf(nil, formatLine, actor.Format), 0)
+	_, _ = unix.Pwrite(fd, fmt.Appendf(nil, formatLine, actor.WrittenFormat()), 0)
 	return nil
+}
+
+// FollowFormat has a folder that another process has locked record the cluster's format, once that rises.
+func FollowFormat(dir string) {
+	actor.WhenFormatRises(func() {
+		if fd, err := unix.Open(filepath.Join(dir, "lock"), unix.O_RDWR|unix.O_CLOEXEC, 0); err == nil {
+			_ = claimFormat(fd, dir)
+			unix.Close(fd)
+		}
+	})
 }
 
 // KeepAcrossExec hands the lock to the program that this process becomes.

@@ -50,7 +50,7 @@ func New(text string) (*Keys, error) {
 		return nil, errors.New("the join secret is too short: use at least 16 random characters")
 	}
 	k := &Keys{secret: []byte(secret), earlier: parts[1:]}
-	caKey := ed25519.NewKeyFromSeed(k.Derive("certificate authority"))
+	caKey := k.authorityKey()
 	ca := certificateTemplate("torpor cluster")
 	ca.IsCA = true
 	ca.KeyUsage = x509.KeyUsageCertSign
@@ -61,20 +61,27 @@ func New(text string) (*Keys, error) {
 	if k.ca, err = x509.ParseCertificate(der); err != nil {
 		return nil, err
 	}
+	return k, k.issueOwn()
+}
 
+func (k *Keys) authorityKey() ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(k.Derive("certificate authority"))
+}
+
+// issueOwn gives this process a new certificate, which names the given organizational units.
+func (k *Keys) issueOwn(units ...string) error {
 	public, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	own := certificateTemplate(ServerName)
+	own.Subject.OrganizationalUnit = units
 	own.DNSNames = []string{ServerName}
 	own.KeyUsage = x509.KeyUsageDigitalSignature
 	own.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	if der, err = x509.CreateCertificate(rand.Reader, own, k.ca, public, caKey); err != nil {
-		return nil, err
-	}
+	der, err := x509.CreateCertificate(rand.Reader, own, k.ca, public, k.authorityKey())
 	k.own = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}
-	return k, nil
+	return err
 }
 
 // Secret returns the join secret, for a process that must hand it to its child.

@@ -84,6 +84,8 @@ type Config struct {
 	CatchUp func(context.Context, []actor.Record) (stale map[actor.UID]bool)
 	// Members examines every process of the cluster.
 	Members func(ctx context.Context) ([]actor.Member, error)
+	// FinishUpgrade raises the cluster's format to this program's, or says who is behind.
+	FinishUpgrade func(context.Context) error
 	// WakeTimes asks the nodes of an actor's timeline how long its latest wakes took.
 	WakeTimes func(context.Context, actor.UID, []actor.TimelineEntry) (_ []actor.WakeTimes, untimedOn []string)
 	// MayStop is like Members, and also returns the reasons why a machine, or else a zone, may not stop.
@@ -172,6 +174,7 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/nodes/{name}/drain", admins, s.drainNode, "streams", "force")
 	s.handle("DELETE /v1/nodes/{name}/drain", admins, s.drainNode)
 	s.handle("GET /v1/members", observers, s.withRegistryTimeout(s.listMembers), "machine", "zone", "census")
+	s.handle("POST /v1/upgrade/finish", admins, s.withRegistryTimeout(s.finishUpgrade))
 	s.handle("GET /v1/revision", anyToken, s.withRegistryTimeout(s.getRevision))
 	s.handle("GET /v1/overview", observers, s.getOverview)
 	s.handle("GET /metrics", observers, infallible(cfg.Metrics.Handler().ServeHTTP))

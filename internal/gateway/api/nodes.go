@@ -113,7 +113,11 @@ func (s *server) listMembers(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	unsettled := slices.ContainsFunc(members, func(m actor.Member) bool { return m.Problem != "" })
-	answer := map[string]any{"ready": !unsettled, "members": members, "missing": missing}
+	format, err := s.Registry.Format(r.Context())
+	if err != nil {
+		return err
+	}
+	answer := map[string]any{"ready": !unsettled, "members": members, "missing": missing, "format": format}
 	restored, err := s.Registry.Restored(r.Context())
 	if err != nil {
 		return err
@@ -156,4 +160,11 @@ func (s *server) probe(w io.Writer, r *http.Request) error {
 	}
 	_, _ = io.WriteString(w, "ok\n")
 	return nil
+}
+
+func (s *server) finishUpgrade(w http.ResponseWriter, r *http.Request) error {
+	if err := s.FinishUpgrade(r.Context()); err != nil {
+		return err
+	}
+	return httpx.Reply(w, http.StatusOK, map[string]any{"format": actor.Format})
 }

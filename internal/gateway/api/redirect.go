@@ -51,7 +51,8 @@ var (
 	// apiPath matches the API's paths on any host, since a router has many names. It is not anchored at /v1, because
 	// browsers read ///host/v1 as a host and a path.
 	apiPath = regexp.MustCompile(
-		`/v1/(actors|templates|builds|build-cache|tokens|tenants|webhook|secrets|nodes|members|overview|revision)(/|$)|^/metrics$|/debug/pprof`)
+		`/v1/(actors|templates|builds|build-cache|tokens|tenants|webhook|secrets|nodes|members|upgrade/finish|overview|revision)(/|$)` +
+			`|^/metrics$|/debug/pprof`)
 	// e2bPath matches the paths of E2B's API, and of the calls into an E2B sandbox.
 	e2bPath = regexp.MustCompile(`/(sandboxes|snapshots|templates|secrets)(/|$)|/files$|/init$|/(process|filesystem|agent)\.[A-Z]\w+/`)
 	// refreshDelay matches what comes before the URL in a Refresh header.

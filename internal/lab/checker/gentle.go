@@ -17,6 +17,7 @@ func (l *actorHistory) checkGentle() {
 	}
 	for _, op := range l.ops {
 		switch {
+		case l.h.killedDuring(op):
 		case op.Failure == Unreachable && !l.h.stalled(op.Router, op.Sent, op.Ended),
 			op.Failure == TimedOut,
 			op.Failure == Broken && op.Status == 0,
@@ -24,6 +25,13 @@ func (l *actorHistory) checkGentle() {
 			l.fail(ErrGentle, "%s: %s", op, op.Detail)
 		}
 	}
+}
+
+// killedDuring reports whether op was in progress at the moment when a node was killed, which is no orderly restart.
+func (h *History) killedDuring(op *Op) bool {
+	return slices.ContainsFunc(h.Faults, func(f Fault) bool {
+		return f.Kind == FaultKill && f.Node && op.Sent <= f.Start+time.Second && f.Start <= op.Ended
+	})
 }
 
 // endedByClients reports whether other requests may have ended op: a crash that was asked for, a deletion, or a pause or

@@ -48,3 +48,18 @@ func TestAGentleRunFailsNoRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestAKillInAGentleRunExcusesOnlyWhatWasInProgress(t *testing.T) {
+	for before, excused := range map[time.Duration]bool{0: true, 2 * time.Second: false} {
+		s := newStory()
+		s.Run.Gentle = true
+		s.late(s.call(), 3*time.Second)
+		op := s.op(Call)
+		op.Sent += 3 * time.Second
+		op.Ended, op.Failure = op.Sent+ms, Broken
+		s.Faults = append(s.Faults, Fault{Span: Span{op.Sent - before, op.Ended}, Kind: FaultKill, Target: "n1", Node: true})
+		if got := Verdict(Check(s.end())); errors.Is(got, ErrGentle) == excused {
+			t.Errorf("a request that broke %v after a kill: got %v", before, got)
+		}
+	}
+}

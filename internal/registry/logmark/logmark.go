@@ -53,7 +53,7 @@ func IdentityIn(value []byte) string {
 	return identity
 }
 
-// FormatKey is the registry's key whose value is the latest format of any node that has joined the cluster, in decimal.
+// FormatKey is the registry's key whose value is the format that the cluster writes, in decimal.
 const FormatKey = "c/checkpoint-format"
 
 // FormatAgent begins the user agent of a client, and is followed by its format. A client from before format 9 names none.

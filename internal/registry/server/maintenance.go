@@ -75,6 +75,7 @@ func (m *Member) maintain(ctx context.Context, s *etcdserver.EtcdServer) error {
 	m.maintenance.Store(t)
 	for wait.Sleep(ctx, maintainEvery) == nil {
 		m.learnIdentity(ctx, s)
+		learnFormat(ctx, s)
 		t.snapshot()
 		t.compact(ctx)
 		t.defragment()

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -27,7 +28,7 @@ func refuseEarlierFormats(s *etcdserver.EtcdServer) grpc.UnaryServerInterceptor 
 			return handle(ctx, req)
 		}
 		own := formatOfClient(ctx)
-		if own >= actor.Format { // Such a client looks at the cluster's format itself.
+		if own >= actor.PreviousFormat { // Such a client looks at the cluster's format itself.
 			return handle(ctx, req)
 		}
 		found, err := s.Range(ctx, &pb.RangeRequest{Key: []byte(logmark.FormatKey)})
@@ -51,4 +52,12 @@ func formatOfClient(ctx context.Context) int {
 		}
 	}
 	return lastUnnamedFormat
+}
+
+// learnFormat tells this process the cluster's format.
+func learnFormat(ctx context.Context, s *etcdserver.EtcdServer) {
+	if found, err := s.KV().Range(ctx, []byte(logmark.FormatKey), nil, mvcc.RangeOptions{}); err == nil && len(found.KVs) > 0 {
+		format, _ := strconv.ParseUint(string(found.KVs[0].Value), 10, 64)
+		actor.NoteClusterFormat(format)
+	}
 }

@@ -42,6 +42,7 @@ func testVersion(t *testing.T, version int) {
 	r := newRig(t, mib, 0)
 
 	if *writeGolden && version == pack.Version {
+		actor.NoteClusterFormat(actor.Format)
 		im := r.open(alice, actor.Root{})
 		save := func() actor.Root {
 			cut := im.Cut()

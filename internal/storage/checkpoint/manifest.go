@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/ledger"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
@@ -33,7 +34,7 @@ type manifest struct {
 
 func (m *manifest) encode() []byte {
 	var w varint.Writer
-	w.Uint(pack.Version)
+	w.Uint(actor.WrittenFormat())
 	w.Len(len(m.build))
 	w.Bytes([]byte(m.build))
 	w.Len(m.kernelSize)

@@ -17,9 +17,9 @@ func CheckFormat(objects []Object) error {
 	return actor.CheckFormat("the store", latest)
 }
 
-// MarkFormat records that the store may hold data of today's format.
+// MarkFormat records that the store may hold data of the format that this process writes.
 func MarkFormat(ctx context.Context, st Store) error {
-	marker := Object{Kind: KindFormat, Number: actor.Format}
+	marker := Object{Kind: KindFormat, Number: actor.WrittenFormat()}
 	if has, err := HasObject(ctx, st, marker); has || err != nil {
 		return err
 	}

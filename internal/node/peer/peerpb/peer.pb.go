@@ -4314,6 +4314,7 @@ type Member struct {
 	Problem       string                 `protobuf:"bytes,5,opt,name=problem" json:"problem,omitempty"`
 	Size          int64                  `protobuf:"varint,6,opt,name=size" json:"size,omitempty"`
 	Free          int64                  `protobuf:"varint,7,opt,name=free" json:"free,omitempty"`
+	Format        int64                  `protobuf:"varint,8,opt,name=format" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4393,6 +4394,13 @@ func (x *Member) GetSize() int64 {
 func (x *Member) GetFree() int64 {
 	if x != nil {
 		return x.Free
+	}
+	return 0
+}
+
+func (x *Member) GetFormat() int64 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -5153,7 +5161,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x01(\x03R\x04held\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x03R\awaiting\x12\x16\n" +
 	"\x06saving\x18\x03 \x01(\x03R\x06saving\x12.\n" +
-	"\alongest\x18\x04 \x03(\v2\x14.torpor.peer.MailboxR\alongest\"\x9c\x01\n" +
+	"\alongest\x18\x04 \x03(\v2\x14.torpor.peer.MailboxR\alongest\"\xb4\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -5161,7 +5169,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04free\x18\a \x01(\x03R\x04free\"\xa2\x01\n" +
+	"\x04free\x18\a \x01(\x03R\x04free\x12\x16\n" +
+	"\x06format\x18\b \x01(\x03R\x06format\"\xa2\x01\n" +
 	"\rShortageQuery\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\x03R\avolumes\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\x04R\tplacement\x12\x12\n" +
