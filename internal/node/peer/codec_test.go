@@ -67,6 +67,7 @@ func (f *filler) fill(v reflect.Value) {
 func makeStorable(r *actor.Record) {
 	for i := range r.Fallbacks {
 		r.Fallbacks[i].Build = r.Head.Build
+		r.Fallbacks[i].Awake = false // Only the head keeps it.
 	}
 	for i := range r.Limits.EgressHeaders {
 		r.Limits.EgressHeaders[i].Life = "" // It is a part of Owner.

@@ -1563,6 +1563,7 @@ type Rewind struct {
 	Root          *Root                  `protobuf:"bytes,2,opt,name=root" json:"root,omitempty"`
 	Build         string                 `protobuf:"bytes,3,opt,name=build" json:"build,omitempty"`
 	Lasting       int64                  `protobuf:"varint,4,opt,name=lasting" json:"lasting,omitempty"`
+	Awake         bool                   `protobuf:"varint,5,opt,name=awake" json:"awake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,6 +1624,13 @@ func (x *Rewind) GetLasting() int64 {
 		return x.Lasting
 	}
 	return 0
+}
+
+func (x *Rewind) GetAwake() bool {
+	if x != nil {
+		return x.Awake
+	}
+	return false
 }
 
 type Timer struct {
@@ -4940,12 +4948,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x06Expiry\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\fR\x02at\x12\x1d\n" +
 	"\n" +
-	"not_before\x18\x02 \x01(\x03R\tnotBefore\"u\n" +
+	"not_before\x18\x02 \x01(\x03R\tnotBefore\"\x8b\x01\n" +
 	"\x06Rewind\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x04root\x18\x02 \x01(\v2\x11.torpor.peer.RootR\x04root\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x18\n" +
-	"\alasting\x18\x04 \x01(\x03R\alasting\"\x83\x03\n" +
+	"\alasting\x18\x04 \x01(\x03R\alasting\x12\x14\n" +
+	"\x05awake\x18\x05 \x01(\bR\x05awake\"\x83\x03\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\fR\x02at\x12\x0e\n" +
