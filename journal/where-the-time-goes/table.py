@@ -59,7 +59,7 @@ def print_use(name: str, uses: list[Row]) -> None:
 
 def print_requests(name: str, requests: list[Row]) -> None:
     def mean(values: Any) -> float:
-        return statistics.mean(list(values))
+        return float(statistics.mean(list(values)))
 
     parts = {stage: mean(r["timing_ms"].get(stage, 0) for r in requests) for stage in STAGES}
     parts["stalled in the hold"] = mean(r.get("stalled_ms", 0) for r in requests)
@@ -72,7 +72,7 @@ def print_requests(name: str, requests: list[Row]) -> None:
 
 
 def print_phase(name: str, requests: list[Row], begin: float, end: float, machines: dict[int, list[Row]]) -> None:
-    served = sorted((r for r in requests if "error" not in r), key=lambda r: r["latency_ms"])
+    served = sorted((r for r in requests if "error" not in r), key=lambda r: float(r["latency_ms"]))
     times = [r["latency_ms"] for r in served] + [float("inf")] * (len(requests) - len(served))
     print(f"{name}: {len(requests)} requests, {len(requests) - len(served)} unserved; p50 {at_share(times, 0.5):.0f},",
           f"p90 {at_share(times, 0.9):.0f}, p99 {at_share(times, 0.99):.0f}; holds keep",
