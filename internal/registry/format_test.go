@@ -129,11 +129,13 @@ func TestTheFormatIsNotSwitchedWhileAnOlderNodeHasALease(t *testing.T) {
 
 func TestAClientStopsAtALaterFormatAndAtAnUndoneRaise(t *testing.T) {
 	for format, want := range map[int]error{actor.Format + 1: actor.ErrTooNew, actor.Format - 1: ErrReplaced} {
-		r, ctx := start(t)
-		must(r.RaiseFormat(ctx, ann.Node))
-		must(r.run(ctx, put(identityKey, []byte(r.identity+logmark.Raised+strconv.Itoa(format)))))
-		_, err := r.read(ctx, get(clusterKey))
-		equal(t, "whether it is refused", errors.Is(err, ErrReplaced), true)
-		equal(t, "whether it says why", errors.Is(r.WhyReplaced(), want), true)
+		t.Run(strconv.Itoa(format), func(t *testing.T) {
+			r, ctx := start(t)
+			must(r.RaiseFormat(ctx, ann.Node))
+			must(r.run(ctx, put(identityKey, []byte(r.identity+logmark.Raised+strconv.Itoa(format)))))
+			_, err := r.read(ctx, get(clusterKey))
+			equal(t, "whether it is refused", errors.Is(err, ErrReplaced), true)
+			equal(t, "whether it says why", errors.Is(r.WhyReplaced(), want), true)
+		})
 	}
 }
