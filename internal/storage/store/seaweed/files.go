@@ -26,6 +26,8 @@ const (
 	diskTimeout = 100 * time.Millisecond
 	// maxWaiting bounds the threads that a hung disk can take.
 	maxWaiting = 64
+	// packStart is where a pack begins in its needle. After the header comes the pack's length.
+	packStart = needleHeaderSize + 4
 )
 
 var (
@@ -158,7 +160,7 @@ func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, 
 		return nil, err
 	}
 	defer dat.close()
-	var header [needleHeaderSize + 4]byte // A needle's bytes begin with the length of its pack.
+	var header [packStart]byte
 	start := r.offset + int64(len(header))
 	if mode == pastCache && dat.cold(r.offset, len(header)) {
 		mode = throughCache
@@ -198,6 +200,22 @@ func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, 
 		rest = rest[part.N:]
 	}
 	return data, nil
+}
+
+// ReadInto is as for store.DirectReader. It goes past the page cache, and may wait for the disk without end.
+// It does not look at the needle's header, which would be a second read: if a vacuum has moved the pack, the caller's check fails.
+func (f *Files) ReadInto(id actor.PackID, off, n int, buf []byte) ([]byte, error) {
+	place := PlaceOf(id)
+	base := f.dir + "/" + strconv.Itoa(place.Volume)
+	r, err := f.find(base+".idx", place, true)
+	if err != nil {
+		return nil, err
+	}
+	if r.deleted() || off+n > int(r.size) {
+		return nil, errMiss
+	}
+	open := func(flags int) (*os.File, error) { return pagecache.Open(base+".dat", flags) }
+	return pagecache.ReadInto(open, buf, int(r.offset)+packStart+off, n)
 }
 
 // countWarm tells the budget that a pack's header, and some ranges of the pack, are now in the page cache.
