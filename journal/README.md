@@ -204,6 +204,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [shared-files](shared-files.md): one cache of a template's files for each node, and reading folders ahead.
 - [remote-wakes](remote-wakes.md): what a wake waits for on a machine with none of its packs, our patch to SeaweedFS, reading around a fault, and two gaps in the memory bound.
 - [file-sweeps](file-sweeps.md): reading an actor's files in bulk, once its misses have paid for that.
+- [far-sweeps](far-sweeps.md): sweeping through store servers and the disk cache, and why placement was left alone.
 - [local-blocks](local-blocks.md): what a cold block costs, reading small files ahead, and why the relay stays.
 - [watched-files](watched-files.md): restoring a guest that watches 10,000 files.
 - [locality](locality.md): waking an actor on a machine that holds its packs, and reading them without a server.

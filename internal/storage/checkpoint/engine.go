@@ -108,7 +108,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 	log := cmp.Or(cfg.Log, slog.Default())
 	memory := cmp.Or(cfg.MemoryBytes, defaultMemory)
 	var sweepMemory int64
-	if _, direct := cfg.Store.(store.DirectReader); direct && cfg.Local != nil {
+	if _, direct := cfg.Store.(store.DirectReader); direct && cfg.Local != nil || cfg.CacheBytes > 0 {
 		sweepMemory = fetch.SweepMemory(memory)
 	}
 	half := (memory - PackMemory(memory) - sweepMemory) / 2

@@ -100,7 +100,7 @@ func (s *storedCheckpoint) planSweep(runs []fetch.Run) (stretches []fetch.Stretc
 		_, length := stretch.Bounds()
 		isDense := wanted >= sweepGap && 2*wanted >= length && length <= fetch.MaxStretch
 		switch {
-		case err != nil || !isDense || sharesCache && ref.Pack.Owner != s.owner || !s.reader.Sweeps(ref.Pack):
+		case err != nil || !isDense || sharesCache && ref.Pack.Owner != s.owner || !s.reader.Sweeps(stretch):
 			loose = append(loose, stretch.Runs...)
 		case 2*pages*pageSize > 3*wanted:
 			// What compresses well goes first. It is likely a program's own state, without which that cannot begin.

@@ -108,7 +108,7 @@ func (b *fetchBatch) fromStore(ctx context.Context, batch ...Span) {
 				b.accept(w, frameIn(w, r.Off, data))
 			}
 			if file != nil {
-				b.cacheWrites = append(b.cacheWrites, cacheWrite{file, r.Off, sealed[:r.N]})
+				b.cacheWrites = append(b.cacheWrites, cacheWrite{file: file, off: r.Off, data: sealed[:r.N]})
 				sealed = sealed[r.N:]
 			}
 			data = data[r.N:]

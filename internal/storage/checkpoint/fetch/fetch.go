@@ -6,7 +6,7 @@
 // Then it decodes the frames and passes them to the caller (decode.go), while the disk cache is filled in the background.
 // A fault may fetch more than its frames (region.go), and any read of a cold pack does (cold.go).
 //
-// Sweep (sweep.go) is a shorter way, for many frames that lie together on this machine's disk.
+// Sweep (sweep.go) is a shorter way, for many frames that lie together.
 package fetch
 
 import (
@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
@@ -58,6 +59,8 @@ type Reader struct {
 	recent      regionList
 	blocks      blockReads
 	sweeps      *sweepRoom // sweeps is nil until AllowSweeps.
+	// farPausedUntil, if set, is when sweeps may ask other machines again.
+	farPausedUntil atomic.Pointer[time.Time]
 
 	// mu guards the fields below, and is taken before the RAM cache's lock.
 	mu           sync.Mutex
@@ -299,6 +302,7 @@ type cacheWrite struct {
 	file *cache.File
 	off  int
 	data []byte
+	free func() // free, if set, may be called once nothing refers to data.
 }
 
 // writeCacheLocked writes to the disk cache in the background, and then calls after with r.mu held.
@@ -311,13 +315,20 @@ func (r *Reader) writeCacheLocked(cacheWrites []cacheWrite, decoded int, after f
 		held += 2 * int64(len(w.data))
 	}
 	if r.closed || r.Disk.Off() || !r.RAM.Lend(held) {
+		for _, w := range cacheWrites {
+			if w.free != nil {
+				w.free()
+			}
+		}
 		after()
 		return
 	}
 	r.cacheWriters++
 	go func() {
 		for _, f := range cacheWrites {
-			f.file.Write(f.off, f.data)
+			if keepsData := f.file.Write(f.off, f.data); !keepsData && f.free != nil {
+				f.free()
+			}
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -37,7 +37,7 @@ func (r *Reader) Manifest(ctx context.Context, root actor.Root) ([]byte, error) 
 		return nil, err
 	}
 	r.mu.Lock()
-	r.writeCacheLocked([]cacheWrite{{file, int(root.Offset), stored}}, 0, func() {})
+	r.writeCacheLocked([]cacheWrite{{file: file, off: int(root.Offset), data: stored}}, 0, func() {})
 	r.mu.Unlock()
 	return pack.Decode(frame, MaxManifest)
 }

@@ -124,6 +124,6 @@ func (b *fetchBatch) fromRegion(ctx context.Context, span Span) bool {
 		b.accept(w, frames[i])
 	}
 	b.recent.add(region{id, where.Off, data})
-	b.cacheWrites = append(b.cacheWrites, cacheWrite{file, where.Off, data})
+	b.cacheWrites = append(b.cacheWrites, cacheWrite{file: file, off: where.Off, data: data})
 	return true
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/buffer"
-	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 // A sweep reads long stretches of packs straight into buffers that the node keeps. It uses no cache, and keeps no record
@@ -61,17 +60,11 @@ func (s Stretch) Bounds() (off, n int) {
 	return int(s.Runs[0].Offset), int(end - s.Runs[0].Offset)
 }
 
-// Sweeps reports whether Sweep can read a pack.
-func (r *Reader) Sweeps(id actor.PackID) bool {
-	_, direct := r.Store.(store.DirectReader)
-	return direct && r.sweeps != nil && r.local(id)
-}
-
 // Sweep begins the stretches in order, and calls fn, concurrently, with each run whose frames have all been checked.
 // data is valid only during the call. Sweep returns the other runs. It fails only if fn does, or ctx ends.
 // fn should not wait for long, since other sweeps wait for it.
 //
-// Preconditions: r.Sweeps accepts each stretch's pack.
+// Preconditions: r.Sweeps accepts each stretch.
 func (r *Reader) Sweep(ctx context.Context, stretches []Stretch, fn func(first uint32, data []byte) error) (missed []Run, err error) {
 	var pages int64
 	for _, s := range stretches {
@@ -119,7 +112,6 @@ func (r *Reader) sweepStretch(ctx context.Context, s Stretch, due time.Time, fn 
 	if len(data) != n {
 		return s.Runs, nil
 	}
-	r.Fetched.Add(int64(n))
 
 	select {
 	case r.sweeps.turns <- struct{}{}:
@@ -143,19 +135,9 @@ func (r *Reader) sweepStretch(ctx context.Context, s Stretch, due time.Time, fn 
 // readStretch reads into buf, and returns nil if it cannot. If the read is abandoned, the disk may still write to buf,
 // so the caller must forget it. The read gives it back when it ends.
 func (r *Reader) readStretch(ctx context.Context, id actor.PackID, off, n int, buf []byte) (data []byte, abandoned bool) {
-	r.Requests.Add(1)
 	result := make(chan []byte)
 	go func() {
-		var data []byte
-		span := tracing.StoreCall(ctx, "store read", n)
-		err := r.sweeps.read(ctx, n, func() (err error) {
-			data, err = r.Store.(store.DirectReader).ReadInto(ctx, id, off, n, buf)
-			return err
-		})
-		span.End(err)
-		if err != nil {
-			data = nil
-		}
+		data := r.readInto(ctx, id, off, n, buf)
 		select {
 		case result <- data:
 		case <-ctx.Done():

@@ -202,7 +202,7 @@ func (f *Files) read(place Place, ranges []store.Range, mode readMode) ([]byte, 
 	return data, nil
 }
 
-// ReadInto is as for store.DirectReader. It goes past the page cache, and may wait for the disk without end.
+// ReadInto is as for store.DirectReader. It adds nothing to the page cache, and may wait for the disk without end.
 // It does not look at the needle's header, which would be a second read: if a vacuum has moved the pack, the caller's check fails.
 func (f *Files) ReadInto(id actor.PackID, off, n int, buf []byte) ([]byte, error) {
 	place := PlaceOf(id)
@@ -214,8 +214,7 @@ func (f *Files) ReadInto(id actor.PackID, off, n int, buf []byte) ([]byte, error
 	if r.deleted() || off+n > int(r.size) {
 		return nil, errMiss
 	}
-	open := func(flags int) (*os.File, error) { return pagecache.Open(base+".dat", flags) }
-	return pagecache.ReadInto(open, buf, int(r.offset)+packStart+off, n)
+	return pagecache.ReadWarmInto(base+".dat", buf, int(r.offset)+packStart+off, n)
 }
 
 // countWarm tells the budget that a pack's header, and some ranges of the pack, are now in the page cache.
@@ -328,10 +327,4 @@ func (f file) readAt(p []byte, off int64) error {
 }
 
 // cold reports whether the page cache is known to lack some of n bytes at off.
-func (f file) cold(off int64, n int) bool {
-	const page = 4096
-	pages := (off+int64(n)-1)/page - off/page + 1
-	var cached unix.Cachestat_t
-	err := unix.Cachestat(uint(f.fd), &unix.CachestatRange{Off: uint64(off), Len: uint64(n)}, &cached, 0)
-	return err == nil && int64(cached.Cache) < pages
-}
+func (f file) cold(off int64, n int) bool { return pagecache.Lacks(f.fd, off, n) }
