@@ -24,11 +24,6 @@ const (
 	guessBatch = 4 << 20 / actor.PageSize
 	// guessDepth is how many batches are in flight, so that the store is read while the kernel reads.
 	guessDepth = 3
-
-	// If an actor has at most maxOwn blocks of its own, they are all read once the guest has waited for one in each ownPerMiss.
-	// To read that many in bulk takes about as long as one such wait. journal/quicker-wakes.md has the figures.
-	maxOwn     = 8 << 20 / actor.PageSize
-	ownPerMiss = 1 << 20 / actor.PageSize
 )
 
 // fileReader brings the files that a guest is likely to read into the host's page cache. The kernel charges those pages to the node.
@@ -48,16 +43,13 @@ type fileReader struct {
 	usual         readahead.Blocks  // usual has the blocks that startUsual was given.
 	usualMetadata []uint32          // usualMetadata has the metadata blocks that startUsual chose to read.
 	dropped       int64             // dropped is disk.Guessed as of the last drop.
-
-	own       []uint32 // own has the blocks of watchOwn, until they are asked for.
-	ownMisses int      // ownMisses counts the guest's reads of them.
 }
 
 func newFileReader(ctx context.Context, disk *checkpoint.Space, size int64, mount func() (*volume.Volume, error)) *fileReader {
 	return &fileReader{disk: disk, size: size, mount: mount, ctx: context.WithoutCancel(ctx)}
 }
 
-// startUsual starts to read what the guest has read in every recent awake period.
+// startUsual starts to read what the guest has read in every recent awake period, and then perhaps all of a small actor's own files.
 func (r *fileReader) startUsual() {
 	blocks := readahead.Blocks{Constant: r.disk.Constant(), Latest: r.disk.Latest()}
 	r.mu.Lock()
@@ -69,6 +61,9 @@ func (r *fileReader) startUsual() {
 			r.usualMetadata = plan.Metadata()
 			r.mu.Unlock()
 			_ = r.read(plan)
+		}
+		if v, err := r.mount(); err == nil {
+			v.BeginSweep()
 		}
 	}()
 }
@@ -96,44 +91,15 @@ func (d predictedDisk) ReadAt(p []byte, off int64) error {
 }
 
 // noteRead reads the rest of the earlier awake periods that this one is like,
-// once the guest's reads have shown which those are. It does the same for all of a small actor's own files.
+// once the guest's reads have shown which those are.
 func (r *fileReader) noteRead(block uint32, count int) {
 	if r.expected(block) {
 		return
 	}
-	for _, blocks := range [][]uint32{r.missOwn(block), r.disk.Miss(block, count)} {
-		if len(blocks) > 0 {
-			ctx := iopriority.With(r.ctx, iopriority.Prefetch)
-			go func() { _ = r.guess(ctx, append(r.disk.Recent(), blocks), [][]uint32{blocks}) }()
-		}
+	if blocks := r.disk.Miss(block, count); len(blocks) > 0 {
+		ctx := iopriority.With(r.ctx, iopriority.Prefetch)
+		go func() { _ = r.guess(ctx, append(r.disk.Recent(), blocks), [][]uint32{blocks}) }()
 	}
-}
-
-// watchOwn begins to count the guest's reads of the actor's own blocks, if those are few. No history predicts a guest that
-// picks among its files at random, but all of a small actor's cost little more than some.
-func (r *fileReader) watchOwn() {
-	go func() {
-		own := r.disk.Own(maxOwn)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.own = own
-	}()
-}
-
-// missOwn counts a read that the guest waits for. It returns all the actor's own blocks, once, when they have become worth reading.
-func (r *fileReader) missOwn(block uint32) []uint32 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	own := r.own
-	if _, isOwn := slices.BinarySearch(own, block); !isOwn {
-		return nil
-	}
-	r.ownMisses++
-	if r.ownMisses*ownPerMiss < len(own) {
-		return nil
-	}
-	r.own = nil
-	return own
 }
 
 // expected reports whether a read of a block may be our own, which says nothing about the guest.

@@ -227,7 +227,6 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 	if rt.NextRound != nil {
 		inst.network.SetRounds(rt.NextRound)
 	}
-	inst.files.watchOwn()
 	inst.frozen.Store(opts.frozen)
 	inst.SetGate(opts.gate)
 	return inst, nil

@@ -11,6 +11,7 @@ import (
 
 // sweptDisk counts the blocks that are swept, since the kernel's reads of them never reach the disk.
 // Nothing shows which of them the guest goes on to use, so all count as used, and a later fill brings them.
+// A small disk's do not: it is swept again instead, which is quicker than to prefetch them.
 type sweptDisk struct {
 	*checkpoint.Space
 	metrics *metrics.Metrics
@@ -18,8 +19,12 @@ type sweptDisk struct {
 
 func (d sweptDisk) Sweep(ctx context.Context, blocks []uint32, fn func(first uint32, data []byte) error) error {
 	loaded := d.metrics.LoadedBytes.WithLabelValues("disk")
+	isSmall := d.IsSmall()
 	return d.Space.Sweep(ctx, blocks, func(first uint32, data []byte) error {
 		loaded.Add(float64(len(data)))
+		if isSmall {
+			return fn(first, data)
+		}
 		used := make([]uint32, len(data)/actor.PageSize)
 		for i := range used {
 			used[i] = first + uint32(i)

@@ -64,8 +64,10 @@ func (s *shortageMeter) isContested(now time.Time) bool {
 	return s.short
 }
 
-func (i idleness) shortSince(before idleness) bool {
-	return !before.at.IsZero() && i.seconds-before.seconds <= leastIdle*float64(i.processors)*i.at.Sub(before.at).Seconds()
+func (i idleness) shortSince(before idleness) bool { return i.idleLessThan(leastIdle, before) }
+
+func (i idleness) idleLessThan(share float64, before idleness) bool {
+	return !before.at.IsZero() && i.seconds-before.seconds <= share*float64(i.processors)*i.at.Sub(before.at).Seconds()
 }
 
 // readIdleness asks the kernel. If that fails, the processors seem never to have been idle.

@@ -104,7 +104,11 @@ func (p *Pager) noteMiss(page uint32, count int) {
 	p.mu.Lock()
 	isInImage := p.blocks.has(page, inImage)
 	p.mu.Unlock()
-	if isInImage || p.considerSweep(count) || !ok { // The image has a predictor of its own.
+	if isInImage || p.considerSweep(count) { // The image has a predictor of its own.
+		return
+	}
+	p.considerOwnSweep(1)
+	if !ok {
 		return
 	}
 	if pages := recaller.Miss(page, count); len(pages) > 0 {

@@ -50,6 +50,7 @@ func (p *Pager) prefetch() {
 	if p.considerSweep(0) {
 		return
 	}
+	defer p.considerOwnSweep(0)
 	set, _ := p.memory.WorkingSet(p.ctx) // Without one, the guest only waits longer.
 	if len(set) > maxAwaited {
 		_ = p.stream(p.prefetchCtx, set)

@@ -86,13 +86,14 @@ type Pager struct {
 	// Reserve, if set before Start, reports whether the node has RAM to spare for a sweep. release follows the sweep.
 	Reserve func(bytes int64) (release func(), ok bool)
 
-	sockets []*os.File      // The sentry's requests arrive on these.
-	shared  *bitmaps        // The sentry maps these too.
-	ctx     context.Context // ctx ends at Close.
-	cancel  context.CancelFunc
-	tasks   sync.WaitGroup // tasks counts the goroutines that Close waits for.
-	image   image
-	sweep   sweepState
+	sockets  []*os.File      // The sentry's requests arrive on these.
+	shared   *bitmaps        // The sentry maps these too.
+	ctx      context.Context // ctx ends at Close.
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup // tasks counts the goroutines that Close waits for.
+	image    image
+	sweep    sweepState
+	ownSweep sweepState
 
 	// Save and Lower leave their work here, for the goroutine that gets the sentry's next opSave or opLower.
 	pendingSave  chan func()

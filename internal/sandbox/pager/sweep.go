@@ -35,6 +35,21 @@ type sweepState struct {
 	stop   func() // stop is set once a sweep has begun. It does not wait for the sweep to end.
 }
 
+// isDue reports whether there have been enough faults for a sweep. It calls sweepAfter only now and then.
+//
+// Preconditions: s.mu is held.
+func (s *sweepState) isDue(sweepAfter func() int) bool {
+	if s.faults < s.next {
+		return false
+	}
+	after := sweepAfter()
+	s.next = s.faults + reconsiderEvery
+	if s.faults < after {
+		s.next = min(s.next, after)
+	}
+	return s.faults >= after
+}
+
 // considerSweep counts a fault that loads so many pages, unless that is none, and begins a sweep if one has become
 // worth it. It reports whether one has begun.
 func (p *Pager) considerSweep(pages int) bool {
@@ -47,14 +62,8 @@ func (p *Pager) considerSweep(pages int) bool {
 	} else if pages > 0 {
 		s.faults++
 	}
-	if !ok || s.stop != nil || s.faults < s.next {
+	if !ok || s.stop != nil || !s.isDue(sweeper.SweepAfter) {
 		return s.stop != nil
-	}
-	after := sweeper.SweepAfter()
-	s.next = s.faults + reconsiderEvery
-	if s.faults < after {
-		s.next = min(s.next, after)
-		return false
 	}
 	bytes := (p.absent.Load() - p.lowered.Load()) * pageSize
 	if bytes <= 0 {
@@ -84,7 +93,11 @@ func (p *Pager) reserve(bytes int64) (release func(), ok bool) {
 
 // endSweep calls off any sweep, and forgets the faults so far.
 func (p *Pager) endSweep() {
-	s := &p.sweep
+	p.sweep.end()
+	p.ownSweep.end()
+}
+
+func (s *sweepState) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stop != nil {

@@ -28,6 +28,9 @@ func (v *Volume) SweepFiles(ctx context.Context, src readahead.SweepSource, room
 	v.recorder.sweeper.Store(readahead.NewSweeper(ctx, src, v.pageCache(src), v.trimmer.head, room, v.recorder.cached.without))
 }
 
+// BeginSweep sweeps the files of a small actor whose guest is expected to miss many. It follows SweepFiles, and does not wait.
+func (v *Volume) BeginSweep() { v.recorder.sweeper.Load().Begin() }
+
 // StopSweep ends the sweep in progress, if any. It does not wait.
 func (v *Volume) StopSweep() {
 	if sweeper := v.recorder.sweeper.Load(); sweeper != nil {

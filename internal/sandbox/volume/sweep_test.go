@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -43,9 +44,10 @@ func newFileTree(t *testing.T) *fileTree {
 // sweptDisk is a readahead.SweepSource and a readahead.SweepRoom. It has no template.
 type sweptDisk struct {
 	*watched
-	limit  int64
-	sweeps atomic.Int64
-	loaded func() // loaded, if set, is called at the end of each Sweep.
+	limit    int64
+	allAfter int
+	sweeps   atomic.Int64
+	loaded   func() // loaded, if set, is called at the end of each Sweep.
 }
 
 func (d *sweptDisk) OwnCounts(size uint32) map[uint32]int {
@@ -55,6 +57,8 @@ func (d *sweptDisk) OwnCounts(size uint32) map[uint32]int {
 	}
 	return counts
 }
+
+func (d *sweptDisk) OwnSweepAfter() int { return d.allAfter }
 
 func (d *sweptDisk) WithoutTemplate(_ context.Context, blocks []uint32) ([]uint32, error) {
 	return blocks, nil
@@ -73,7 +77,7 @@ func (d *sweptDisk) Limit(int64) int64 { return d.limit }
 func (d *sweptDisk) Take(int64)        {}
 
 func (tree *fileTree) source(limit int64) *sweptDisk {
-	return &sweptDisk{watched: watch(tree.disk), limit: limit}
+	return &sweptDisk{watched: watch(tree.disk), limit: limit, allAfter: math.MaxInt}
 }
 
 func (tree *fileTree) attach(t *testing.T, disk *sweptDisk) *Volume {
@@ -237,5 +241,28 @@ func TestEvictedFilesAreSweptAgain(t *testing.T) {
 			must(t, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
 			f.Close()
 		}
+	}
+}
+
+func TestAllIsSweptAsSoonAsTheSourceSays(t *testing.T) {
+	tree := newFileTree(t)
+	for _, misses := range []int{0, 6} {
+		disk := tree.source(1 << 30)
+		disk.allAfter = misses
+		v := tree.attach(t, disk)
+		v.BeginSweep()
+		if misses > 0 {
+			awaitSweeps(t)
+			if n := disk.sweeps.Load(); n > 0 {
+				t.Errorf("%d chunks were swept before any miss", n)
+			}
+			tree.read(t, v, 0, treeFiles/40)
+		}
+		awaitSweeps(t)
+		if cached := len(cachedFiles(t, v)); cached < treeFiles*9/10 {
+			t.Errorf("all was to be swept after %d misses, and %d files of %d are cached", misses, cached, treeFiles)
+		}
+		tree.read(t, v, 0, 1)
+		v.Close()
 	}
 }

@@ -71,6 +71,8 @@ type Config struct {
 	// LinkHasRoom, if set, reports whether the link to the store can carry bytes that may never be used.
 	// While it can, a fault that goes to another machine also reads the frames around its own.
 	LinkHasRoom func() bool
+	// ProcessorsAreShort, if set, reports whether work on a guess would take processors from guests.
+	ProcessorsAreShort func() bool
 	// KeepBuild, if set, returns once the store has a sandbox build. No checkpoint of that build is saved before.
 	KeepBuild func(ctx context.Context, build string) error
 }
@@ -92,8 +94,9 @@ type Engine struct {
 	retrying   retryTurn
 	claims     claims
 	// largePacks has a value for each pack that holds one of packBuffers. All saves share its capacity.
-	largePacks chan struct{}
-	keepBuild  func(ctx context.Context, build string) error // keepBuild is Config.KeepBuild.
+	largePacks         chan struct{}
+	keepBuild          func(ctx context.Context, build string) error // keepBuild is Config.KeepBuild.
+	processorsAreShort func() bool                                   // processorsAreShort may be nil.
 
 	life context.Context // life ends when the engine is closed.
 	end  context.CancelCauseFunc
@@ -128,6 +131,8 @@ func NewEngine(cfg Config) (*Engine, error) {
 		largePacks: make(chan struct{}, max(PackMemory(memory)/pack.Size, minLargePacks)),
 		processors: runtime.GOMAXPROCS(0),
 		keepBuild:  cfg.KeepBuild,
+
+		processorsAreShort: cfg.ProcessorsAreShort,
 	}
 	if sweepMemory > 0 {
 		if err := e.reader.AllowSweeps(sweepMemory); err != nil {

@@ -1,29 +1,104 @@
 package checkpoint
 
-import "github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
+import (
+	"context"
+	"math"
+	"slices"
 
-// Own returns, sorted, the stored pages that are not the template's. It returns nil if there are more than limit,
-// or if the wake has not read all of their index, which it does for a small actor. It does no I/O.
-func (s *Space) Own(limit int) (pages []uint32) {
-	s.im.mu.RLock()
-	stored := s.im.parent
-	s.im.mu.RUnlock()
-	for _, b := range stored.index.Branches[s.id] {
-		if !stored.own(b.Place) { // A leaf is stored again whenever one of its pages is.
-			continue
-		}
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/workset"
+)
+
+// No history predicts a guest that picks among its pages or its files at random, and each of its misses waits behind all else
+// that the disk is doing. But all that a small actor has of its own costs no more than a few misses. So those pages are
+// swept far sooner than a whole space is, however large the template. journal/small-actors.md has the measurements.
+const (
+	// A space is small if it has at most smallSpace pages that are not the template's.
+	smallSpace = 64 << 20 / pageSize
+	// A sweep of up to tinySpace pages costs about as much as the misses that it spares.
+	tinySpace = 8 << 20 / pageSize
+	// A wake that repeats the last may still have some faults and misses, where the prediction has gaps. These are more than that.
+	minOwnFaults = 16
+	minOwnMisses = 6
+	// A sweep of the disk takes as long for blocksPerMiss blocks as one miss does.
+	blocksPerMiss = 1 << 20 / pageSize
+)
+
+// IsSmall reports whether few of the stored pages are not the template's. It does no I/O.
+func (s *Space) IsSmall() bool { return s.im.newest().countOwn(s.id, smallSpace) <= smallSpace }
+
+// OwnSweepAfter returns how many misses this awake period should have before all that Own returns is loaded. It does no I/O.
+//
+// That is none if one of the last three periods has had so many. One is enough, since a period whose files were swept from
+// the start shows no misses. It is math.MaxInt unless the space is small, and the node has room for the sweep.
+func (s *Space) OwnSweepAfter() int {
+	stored := s.im.newest()
+	own := stored.countOwn(s.id, smallSpace)
+	if own == 0 || own > smallSpace || !s.im.engine.hasRoomToSweep(stored, own) {
+		return math.MaxInt
+	}
+	after := s.missesForSweep(own)
+	if slices.ContainsFunc(s.tracker.Before().Needs(), func(need workset.Need) bool { return need.Faults >= after }) {
+		return 0
+	}
+	return after
+}
+
+// hasRoomToSweep reports whether a sweep of so many own pages would take nothing from other guests. A sweep multiplies a wake's bytes,
+// and nothing says beforehand how many a link can carry. So only a tiny one may go to other machines.
+func (e *Engine) hasRoomToSweep(stored *storedCheckpoint, own int) bool {
+	packs := slices.DeleteFunc(slices.Clone(stored.index.Packs), func(p index.Pack) bool { return !stored.movable(p.ID) })
+	if !stored.isMostlyNear(packs) {
+		return own <= tinySpace && e.reader.LinkHasRoom != nil && e.reader.LinkHasRoom()
+	}
+	if own <= tinySpace {
+		return true
+	}
+	return !e.reader.SweepsAreSlow() && (e.processorsAreShort == nil || !e.processorsAreShort())
+}
+
+// missesForSweep returns how many misses pay for a sweep of so many own pages.
+func (s *Space) missesForSweep(own int) int {
+	if s.id == index.Memory {
+		return max(s.im.engine.sweepCost(own-len(s.working()))/2, minOwnFaults)
+	}
+	cost := 1 + own/blocksPerMiss
+	return max(cost/3, min(cost, minOwnMisses))
+}
+
+// countOwn counts a space's pages that are not the template's, until it has passed limit.
+// All the pages of an own leaf count, unless that has been read.
+func (s *storedCheckpoint) countOwn(space index.Space, limit int) (count int) {
+	for _, b := range s.index.Branches[space] {
 		leaf := b.Leaf()
-		if leaf == nil {
-			return nil
+		switch {
+		case count > limit:
+			return count
+		case !s.own(b.Place): // A leaf is stored again whenever one of its pages is.
+		case leaf == nil:
+			count += b.Pages.Len()
+		default:
+			leaf.Runs(func(_, pages uint32, loc index.Loc) {
+				if s.own(loc.Place) {
+					count += int(pages)
+				}
+			})
 		}
-		for i := range b.Pages.All() {
-			if stored.own(leaf.Get(i).Place) {
+	}
+	return count
+}
+
+// Own returns, sorted, the stored pages that are not the template's.
+func (s *Space) Own(ctx context.Context) ([]uint32, error) {
+	stored := s.im.newest()
+	var pages []uint32
+	for _, b := range stored.index.Branches[s.id] {
+		if stored.own(b.Place) {
+			for i := range b.Pages.All() {
 				pages = append(pages, b.Group*pageset.Group+i)
 			}
 		}
-		if len(pages) > limit {
-			return nil
-		}
 	}
-	return pages
+	return s.WithoutTemplate(ctx, pages)
 }

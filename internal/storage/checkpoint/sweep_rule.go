@@ -35,8 +35,8 @@ func (s *Space) SweepAfter() int {
 	parent := s.im.parent
 	s.im.mu.RUnlock()
 	stored := max(parent.index.Count(s.id), leastPages)
-	cost := stored / (pagesPerFault * min(s.im.engine.processors, sweepProcessors))
-	if !parent.isMostlyNear() {
+	cost := s.im.engine.sweepCost(stored)
+	if !parent.isMostlyNear(parent.index.Packs) {
 		if room := parent.reader.LinkHasRoom; room == nil || !room() {
 			return math.MaxInt
 		}
@@ -58,11 +58,15 @@ func (s *Space) SweepAfter() int {
 	return after
 }
 
-// isMostlyNear reports whether this machine has three quarters of the checkpoint's bytes. It goes by a sample of the packs.
-func (s *storedCheckpoint) isMostlyNear() bool {
+// sweepCost returns how many faults take as long as a sweep of so many pages from this machine.
+func (e *Engine) sweepCost(pages int) int {
+	return pages / (pagesPerFault * min(e.processors, sweepProcessors))
+}
+
+// isMostlyNear reports whether this machine has three quarters of the bytes in some packs. It goes by a sample of them.
+func (s *storedCheckpoint) isMostlyNear(packs []index.Pack) bool {
 	const samples = 32
 	var near, all int64
-	packs := s.index.Packs
 	for i := 0; i < len(packs); i += 1 + len(packs)/samples {
 		all += packs[i].Live
 		if s.isNear(packs[i]) {

@@ -2,6 +2,7 @@ package readahead
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -49,6 +50,9 @@ func addToRegions(sums map[region]int, chunk uint32, n int) {
 
 // miss counts a miss in a chunk.
 func (d *demand) miss(chunk uint32) { addToRegions(d.misses, chunk, 1) }
+
+// payForAll counts a miss in a chunk as enough for every region around it.
+func (d *demand) payForAll(chunk uint32) { addToRegions(d.misses, chunk, math.MaxInt32) }
 
 // choose returns the rest of the largest region around a chunk that has been paid for, and has at most room blocks left.
 // It also returns their number of blocks. It never returns a chunk twice.

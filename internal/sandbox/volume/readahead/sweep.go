@@ -30,6 +30,8 @@ type SweepSource interface {
 	Source
 	// OwnCounts estimates how many own blocks each aligned group of so many blocks has. It leaves out groups with none, and does no I/O.
 	OwnCounts(groupSize uint32) map[uint32]int
+	// OwnSweepAfter returns how many misses pay for all of the own blocks, which is few if those are few. It does no I/O.
+	OwnSweepAfter() int
 	// WithoutTemplate returns those of the sorted blocks that are not the template's. It may change blocks.
 	WithoutTemplate(ctx context.Context, blocks []uint32) ([]uint32, error)
 	// Sweep is like Load, for many blocks that are read only once.
@@ -71,6 +73,8 @@ type Sweeper struct {
 
 // A burst is what a Sweeper knows of one burst of misses. It is guarded by the Sweeper's mu.
 type burst struct {
+	allAfter int // allAfter is what OwnSweepAfter returned at the first miss.
+
 	early   []uint32 // early has the chunks of the first misses, until there are burstMisses.
 	demand  *demand  // demand is nil until then.
 	owners  func() (owners, error)
@@ -80,6 +84,11 @@ type burst struct {
 	workers int
 	// evictions counts the misses of blocks that were believed to be cached. A guest that is at its limit on memory has those.
 	evictions atomic.Int32
+}
+
+// outlastsAGap reports whether the burst is at work, or is counting the few misses that pay for a small actor's files.
+func (b *burst) outlastsAGap() bool {
+	return b.workers > 0 || b.demand == nil && b.allAfter < burstMisses
 }
 
 // NewSweeper returns a Sweeper that has seen no miss. head is as for NewNeighbours.
@@ -109,8 +118,8 @@ func (s *Sweeper) NoteMiss(off int64, evicted bool) {
 	chunk := uint32(off / blockSize / chunkBlocks)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.burst == nil || time.Since(s.lastMiss) > burstGap && s.burst.workers == 0 {
-		s.burst = new(burst)
+	if s.burst == nil || time.Since(s.lastMiss) > burstGap && !s.burst.outlastsAGap() {
+		s.burst = &burst{allAfter: s.src.OwnSweepAfter()}
 	}
 	s.lastMiss = time.Now()
 	b := s.burst
@@ -119,15 +128,39 @@ func (s *Sweeper) NoteMiss(off int64, evicted bool) {
 	}
 	if b.demand == nil {
 		b.early = append(b.early, chunk)
-		if len(b.early) < burstMisses {
+		if len(b.early) < min(burstMisses, b.allAfter) {
 			return
 		}
 		s.beginLocked(b)
+		if len(b.early) >= b.allAfter {
+			b.demand.payForAll(chunk)
+		}
 	} else if !s.swept[chunk] { // A sweep cannot spare a miss in a chunk that it has been through.
 		b.demand.miss(chunk)
 	}
-	b.near = chunk
+	s.chooseLocked(b, chunk)
+}
 
+// Begin sweeps all of the own blocks at once, if the source says that no miss need pay for them. It does not wait.
+func (s *Sweeper) Begin() {
+	if s.src.OwnSweepAfter() > 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.burst != nil && s.burst.demand != nil {
+		return
+	}
+	s.burst = new(burst)
+	s.lastMiss = time.Now()
+	s.beginLocked(s.burst)
+	s.burst.demand.payForAll(0)
+	s.chooseLocked(s.burst, 0)
+}
+
+// chooseLocked begins to sweep what a burst's misses have paid for, around a chunk.
+func (s *Sweeper) chooseLocked(b *burst, chunk uint32) {
+	b.near = chunk
 	limit := s.limitLocked()
 	chunks, blocks := b.demand.choose(chunk, int(limit/blockSize))
 	if len(chunks) == 0 {

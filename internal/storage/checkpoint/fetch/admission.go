@@ -73,6 +73,11 @@ func (r *Reader) AllowSweeps(bytes int64) error {
 	return nil
 }
 
+// SweepsAreSlow reports whether this machine's disk has lately kept a sweep waiting for long.
+func (r *Reader) SweepsAreSlow() bool {
+	return r.sweeps != nil && r.sweeps.disk.Delay() > iopriority.Slow
+}
+
 // workersFor returns how many stretches one sweep may have in progress.
 func (s *sweepRoom) workersFor(class iopriority.Class) int {
 	if class > iopriority.Prefetch {
