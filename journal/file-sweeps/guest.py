@@ -68,6 +68,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             case "/in-order": read(list(range(len(sums))))
             case "/shuffled": read(random.sample(range(len(sums)), len(sums)))
             case "/some": read(random.sample(range(len(sums)), numbers[0]))
+            case "/same": read(random.Random(1).sample(range(len(sums)), numbers[0]))
             case "/walk": walk(0)
             case "/stat": stat(0)
         body = json.dumps(time.monotonic() - start).encode()

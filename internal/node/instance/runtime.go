@@ -242,7 +242,7 @@ func (rt *Runtime) mountVolume(ctx context.Context, inst *instance, size, memory
 	inst.volume.OnFailure(inst.FailIO)
 	ahead := iopriority.With(context.WithoutCancel(ctx), iopriority.Prefetch)
 	inst.volume.ReadNeighbours(ahead, inst.image.Disk)
-	inst.volume.SweepFiles(ahead, sweptDisk{inst.image.Disk, rt.Metrics}, sweepRoom{spare: &rt.SpareRAM, most: memory})
+	inst.volume.SweepFiles(ahead, &sweptDisk{Space: inst.image.Disk, metrics: rt.Metrics}, sweepRoom{spare: &rt.SpareRAM, most: memory})
 	return nil
 }
 
