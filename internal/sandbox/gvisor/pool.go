@@ -201,15 +201,19 @@ func (p *Pool) keepSpare() {
 	}
 }
 
-// delayReplacement waits a little before a spare is replaced, as long as plenty are left. The wake that took the spare
-// then has the processors first.
+// delayReplacement waits a little before a spare is replaced, as long as others are left. The wake that took the spare
+// then has the processors first: for its restore, and with plenty left for its request too.
 func (p *Pool) delayReplacement() {
 	const (
-		plenty  = 8
-		longest = 500 * time.Millisecond
-		step    = 20 * time.Millisecond
+		plenty     = 8
+		forRestore = 60 * time.Millisecond
+		longest    = 500 * time.Millisecond
+		step       = 20 * time.Millisecond
 	)
-	for held := time.Duration(0); held < longest && p.ready.Load() >= plenty; held += step {
+	for held := time.Duration(0); held < longest; held += step {
+		if left := p.ready.Load(); left == 0 || left < plenty && held >= forRestore {
+			return
+		}
 		time.Sleep(step)
 	}
 }
