@@ -194,7 +194,8 @@ type daemon struct {
 	listener *listener.Listener
 	server   *http.Server
 
-	liveHeap atomic.Int64 // liveHeap is the bytes that the last garbage collection left.
+	liveHeap  atomic.Int64 // liveHeap is the bytes that the last garbage collection left.
+	wholeRoom wholeRoom
 }
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {

@@ -71,8 +71,9 @@ type Config struct {
 	// LinkHasRoom, if set, reports whether the link to the store can carry bytes that may never be used.
 	// While it can, a fault that goes to another machine also reads the frames around its own.
 	LinkHasRoom func() bool
-	// ProcessorsAreShort, if set, reports whether work on a guess would take processors from guests.
-	ProcessorsAreShort func() bool
+	// MayLoadWhole, if set, reports whether the node can spare the processors and the RAM to load, on a guess, all of an actor
+	// that then holds so many bytes of its own.
+	MayLoadWhole func(bytes int64) bool
 	// KeepBuild, if set, returns once the store has a sandbox build. No checkpoint of that build is saved before.
 	KeepBuild func(ctx context.Context, build string) error
 }
@@ -94,9 +95,9 @@ type Engine struct {
 	retrying   retryTurn
 	claims     claims
 	// largePacks has a value for each pack that holds one of packBuffers. All saves share its capacity.
-	largePacks         chan struct{}
-	keepBuild          func(ctx context.Context, build string) error // keepBuild is Config.KeepBuild.
-	processorsAreShort func() bool                                   // processorsAreShort may be nil.
+	largePacks   chan struct{}
+	keepBuild    func(ctx context.Context, build string) error // keepBuild is Config.KeepBuild.
+	mayLoadWhole func(bytes int64) bool                        // mayLoadWhole may be nil.
 
 	life context.Context // life ends when the engine is closed.
 	end  context.CancelCauseFunc
@@ -132,7 +133,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 		processors: runtime.GOMAXPROCS(0),
 		keepBuild:  cfg.KeepBuild,
 
-		processorsAreShort: cfg.ProcessorsAreShort,
+		mayLoadWhole: cfg.MayLoadWhole,
 	}
 	if sweepMemory > 0 {
 		if err := e.reader.AllowSweeps(sweepMemory); err != nil {

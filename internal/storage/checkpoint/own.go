@@ -35,7 +35,7 @@ func (s *Space) IsSmall() bool { return s.im.newest().countOwn(s.id, smallSpace)
 func (s *Space) OwnSweepAfter() int {
 	stored := s.im.newest()
 	own := stored.countOwn(s.id, smallSpace)
-	if own == 0 || own > smallSpace || !s.im.engine.hasRoomToSweep(stored, own) {
+	if own == 0 || own > smallSpace || !s.hasRoomToSweep(stored, own) {
 		return math.MaxInt
 	}
 	after := s.missesForSweep(own)
@@ -47,7 +47,8 @@ func (s *Space) OwnSweepAfter() int {
 
 // hasRoomToSweep reports whether a sweep of so many own pages would take nothing from other guests. A sweep multiplies a wake's bytes,
 // and nothing says beforehand how many a link can carry. So only a tiny one may go to other machines.
-func (e *Engine) hasRoomToSweep(stored *storedCheckpoint, own int) bool {
+func (s *Space) hasRoomToSweep(stored *storedCheckpoint, own int) bool {
+	e := s.im.engine
 	packs := slices.DeleteFunc(slices.Clone(stored.index.Packs), func(p index.Pack) bool { return !stored.movable(p.ID) })
 	if !stored.isMostlyNear(packs) {
 		return own <= tinySpace && e.reader.LinkHasRoom != nil && e.reader.LinkHasRoom()
@@ -55,7 +56,10 @@ func (e *Engine) hasRoomToSweep(stored *storedCheckpoint, own int) bool {
 	if own <= tinySpace {
 		return true
 	}
-	return !e.reader.SweepsAreSlow() && (e.processorsAreShort == nil || !e.processorsAreShort())
+	if s.id == index.Disk { // Memory has the first claim on the RAM, since its pages cost less to sweep.
+		own += min(stored.countOwn(index.Memory, smallSpace), smallSpace)
+	}
+	return !e.reader.SweepsAreSlow() && (e.mayLoadWhole == nil || e.mayLoadWhole(int64(own)*pageSize))
 }
 
 // missesForSweep returns how many misses pay for a sweep of so many own pages.

@@ -56,17 +56,24 @@ func TestOnePeriodOfManyMissesHasTheNextThreeSweptFromTheStart(t *testing.T) {
 	}
 }
 
-func TestOwnPagesAreSweptOnlyFromNearbyAndWithProcessorsToSpare(t *testing.T) {
+func TestOwnPagesAreSweptOnlyFromNearbyAndAsFarAsTheNodeHasRoom(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, 0)
 	root := smallActor(r)
-	for _, c := range []struct{ near, processorsAreShort, sweeps bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+	for _, c := range []struct {
+		near         bool
+		room         int64
+		memory, disk bool
+	}{{true, 24 * mib, true, true}, {true, 12 * mib, true, false}, {true, 11 * mib, false, false}, {false, 24 * mib, false, false}} {
 		r.cfg.Local = func(actor.PackID) bool { return c.near }
 		r.cfg.LinkHasRoom = func() bool { return true }
-		r.cfg.ProcessorsAreShort = func() bool { return c.processorsAreShort }
+		r.cfg.MayLoadWhole = func(bytes int64) bool { return bytes <= c.room }
 		r.restart()
-		if after := r.open(alice, root).Disk.OwnSweepAfter(); (after < math.MaxInt) != c.sweeps {
-			t.Errorf("with %+v, a sweep begins after %d misses", c, after)
+		im := r.open(alice, root)
+		<-im.prefetched // The count is exact once the leaves have been read.
+		memory, disk := im.Memory.OwnSweepAfter(), im.Disk.OwnSweepAfter()
+		if (memory < math.MaxInt) != c.memory || (disk < math.MaxInt) != c.disk {
+			t.Errorf("with %+v, memory is swept after %d misses, and the disk after %d", c, memory, disk)
 		}
 	}
 }
