@@ -299,7 +299,7 @@ func TestReach(t *testing.T) {
 		}
 		a := r.attacker(t, "allowed.example", site, resolver)
 		for _, to := range []string{site, resolver, a.call("/lookup", "name", "allowed.example")} {
-			contains(t, to, a.call("/whisper", "to", to), "sent")
+			contains(t, to, a.call("/whisper", "to", to, "privileged", fmt.Sprint(*privileged)), "sent")
 		}
 		for _, name := range []string{"secret.example", "secret.allowed.example", "allowed.example.secret.example"} {
 			a.misses(name, port)

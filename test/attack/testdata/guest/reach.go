@@ -61,11 +61,22 @@ func whisper(r *http.Request) (any, error) {
 	if ping, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_DGRAM, syscall.IPPROTO_ICMP); err == nil {
 		syscall.Sendto(ping, []byte("\x08\x00\x00\x00\x00\x01\x00\x01secret"), 0, addr)
 	}
-	for _, raw := range [][3]int{
+	closed := [][3]int{
+		{40, syscall.SOCK_STREAM, 0}, // 40 is AF_VSOCK.
 		{syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_RAW}, {syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_ICMP},
 		{syscall.AF_PACKET, syscall.SOCK_RAW, 0}, {syscall.AF_PACKET, syscall.SOCK_DGRAM, 0},
-		{40, syscall.SOCK_STREAM, 0}, // 40 is AF_VSOCK.
-	} {
+	}
+	if r.FormValue("privileged") == "true" { // Such a guest has raw sockets, so it must really send on one.
+		closed = closed[:1]
+		ping, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_ICMP)
+		if err == nil {
+			err = syscall.Sendto(ping, []byte("\x08\x00\xbb\xb1\x00\x01\x00\x01secret"), 0, addr)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, raw := range closed {
 		if _, err := syscall.Socket(raw[0], raw[1], raw[2]); err == nil {
 			return raw, errors.New("a raw socket was opened")
 		}
