@@ -311,11 +311,11 @@ func (a *localActor) stepDrop(v view) bool {
 	case park && a.hasRoomToPark():
 		a.lower(schedule.Park, iopriority.Upload) // A client waits for it, as for a save.
 		return true
-	default:
-		if evict {
-			a.node.cfg.Metrics.Evictions.Inc()
-		}
+	case evict:
+		a.node.cfg.Metrics.Evictions.Inc()
 		a.detachInstance().Close()
+	default:
+		a.node.closeForClient(a.detachInstance())
 	}
 	a.node.mu.Lock()
 	defer a.node.mu.Unlock()

@@ -22,3 +22,22 @@ func (n *Node) ReserveForSweep(bytes int64) (release func(), ok bool) {
 	// The bytes count until the guest has been measured with them.
 	return func() { time.AfterFunc(measureEvery, func() { n.sweepBytes.Add(-bytes) }) }, true
 }
+
+// PageKeeper is an Instance whose Close can leave the slow freeing of the guest's pages for later.
+type PageKeeper interface {
+	// KeepPages comes before Close, and free after it.
+	KeepPages() (free func())
+}
+
+// closeForClient closes an instance while a client waits, and frees its pages in the background.
+func (n *Node) closeForClient(instance Instance) {
+	keeper, ok := instance.(PageKeeper)
+	if !ok {
+		instance.Close()
+		return
+	}
+	bytes := instance.Resident()
+	free := keeper.KeepPages()
+	instance.Close()
+	n.freeLater(bytes, free)
+}

@@ -281,6 +281,9 @@ func (inst *instance) endReads() {
 	inst.image.Close()
 }
 
+// KeepPages implements node.PageKeeper.
+func (inst *instance) KeepPages() (free func()) { return inst.sandbox.KeepPages() }
+
 // Close also takes apart an instance that start has only partly made.
 func (inst *instance) Close() {
 	stuck := time.AfterFunc(closeGrace, inst.endReads)

@@ -248,6 +248,9 @@ func (s *Sandbox) Close() error {
 	return nil
 }
 
+// KeepPages leaves the guest's pages for free, which must follow Close.
+func (s *Sandbox) KeepPages() (free func()) { return s.pager.KeepPages() }
+
 // fail kills the sandbox. The first cause is the one that counts.
 func (s *Sandbox) fail(cause error) {
 	s.failOnce.Do(func() {

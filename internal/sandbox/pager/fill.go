@@ -22,16 +22,20 @@ type Recaller interface {
 // Fill loads all the absent pages that only Memory has, the likeliest first, at the priority of ctx. They do not count as used.
 // The guest may be running. An error does it no harm, since a fault asks again for any page that it needs.
 func (p *Pager) Fill(ctx context.Context) error {
-	recaller, ok := p.memory.(Recaller)
-	if !ok || p.absent.Load() == 0 {
-		return p.fill(ctx, nil)
+	var first [][]uint32
+	if recaller, ok := p.memory.(Recaller); ok && p.absent.Load() > 0 {
+		// The pages of the last list share their frames with the rest of memory, so they come with it.
+		lists := recaller.Recent()
+		first = lists[:len(lists)-1]
 	}
-	// The pages of the last list share their frames with the rest of memory, so they come with it.
-	lists := recaller.Recent()
-	return p.fill(ctx, lists[:len(lists)-1])
+	err := p.fill(ctx, first)
+	if err == nil {
+		p.unwatchIfWhole()
+	}
+	return err
 }
 
-// fill is Fill, with the sorted lists of pages that go first.
+// fill loads some sorted lists of pages, and then all the others that only Memory has.
 func (p *Pager) fill(ctx context.Context, first [][]uint32) error {
 	if !p.beginTask() {
 		return p.ctx.Err()
@@ -55,7 +59,6 @@ func (p *Pager) fill(ctx context.Context, first [][]uint32) error {
 			return err
 		}
 	}
-	p.unwatchIfWhole()
 	return nil
 }
 

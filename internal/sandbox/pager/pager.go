@@ -109,6 +109,8 @@ type Pager struct {
 	prefetchCtx context.Context // prefetchCtx is ctx at the priority of loads that the guest has not asked for.
 	restored    int64           // restored is the bytes of memory in the checkpoint.
 
+	keepsPages atomic.Bool // keepsPages is set by KeepPages.
+
 	faultSlots chan struct{} // faultSlots has a token for each goroutine that is serving the guest's faults.
 	spacesMu   sync.Mutex
 	spaces     map[uint64]*addressSpace // spaces is keyed by the sentry's descriptor, and guarded by spacesMu.
@@ -209,10 +211,21 @@ func (p *Pager) Close() {
 	for _, file := range p.image.files() {
 		file.Close()
 	}
-	if p.filler != nil {
+	if p.filler != nil && !p.keepsPages.Load() {
 		p.filler.Close()
 	}
 	p.shared.close()
+}
+
+// KeepPages keeps the memory file's pages from being freed until free is called, which must follow Close.
+// To free them takes 100 ms for 400 MiB, and whoever waits for the sandbox to end need not wait for that.
+func (p *Pager) KeepPages() (free func()) {
+	p.keepsPages.Store(true)
+	return func() {
+		if p.filler != nil { // Its mapping holds the file.
+			p.filler.Close()
+		}
+	}
 }
 
 // Stats returns the counts so far.

@@ -77,8 +77,11 @@ func (p *Pager) considerSweep(pages int) bool {
 	ctx, cancel := context.WithCancel(iopriority.With(p.ctx, iopriority.Prefetch))
 	s.stop = cancel
 	go func() {
-		defer release()
-		_ = p.fill(ctx, nil) // A fault will meet the error again.
+		err := p.fill(ctx, nil) // A fault will meet the error again.
+		release()
+		if err == nil {
+			p.unwatchAfterSweep(ctx)
+		}
 	}()
 	return true
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/bits"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -49,14 +48,8 @@ func (p *Pager) touchedLocked() (spans []span) {
 		return nil
 	}
 	inode := strconv.FormatUint(info.Sys().(*syscall.Stat_t).Ino, 10)
-	var seen []int
-	for _, pid := range p.Processes() {
-		// Each of a guest's threads on the host is a process, so most share their memory with another.
-		lastSeen := seen[max(0, len(seen)-8):]
-		if !slices.ContainsFunc(lastSeen, func(other int) bool { return sameMemory(pid, other) }) {
-			seen = append(seen, pid)
-			spans = p.appendTouched(spans, pid, inode)
-		}
+	for _, pid := range p.oneProcessPerSpace() {
+		spans = p.appendTouched(spans, pid, inode)
 	}
 	return spans
 }

@@ -96,25 +96,6 @@ func (p *Pager) watch(socket io.Reader, fd, count uint64) (reply byte, err error
 	return opWatch, nil
 }
 
-// unwatchIfWhole stops watching the guest's memory if no page of it is absent.
-//
-// The host's kernel maps watched memory one page at a time, which costs a language server 250 ms for its heap, even
-// though all of that is in RAM. It maps other memory 16 pages at a time. The price is that the neighbours of a touched
-// page count as used, until the guest is next lowered or restored.
-func (p *Pager) unwatchIfWhole() {
-	// The lock keeps a lowering from making pages absent meanwhile. The mappings that follow a lowering must stay watched.
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.absent.Load() > 0 {
-		return
-	}
-	p.spacesMu.Lock()
-	defer p.spacesMu.Unlock()
-	for _, s := range p.spaces {
-		s.unwatch()
-	}
-}
-
 // addressSpaceOf returns the address space for one of the sentry's userfaultfds, and starts to listen to it if it is
 // new. It returns nil if the space cannot be watched.
 func (p *Pager) addressSpaceOf(theirs uint64) *addressSpace {
