@@ -53,6 +53,9 @@ func (inst *instance) Lower(ctx context.Context, to schedule.Rung) error {
 		if dir == "" {
 			return errors.New("this node has no folder for parked guests")
 		}
+		if inst.image.Memory.IsAlwaysSwept() {
+			return inst.Unload(ctx) // The packs load faster than an image, which would be as large.
+		}
 	}
 	return inst.lower(to, func() error { return inst.sandbox.Lower(ctx, dir) })
 }

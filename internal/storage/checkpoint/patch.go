@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"context"
 	"crypto/subtle"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
@@ -170,16 +172,20 @@ func (s *storedCheckpoint) readForGuest(ctx context.Context, space index.Space, 
 	if len(patched) == 0 {
 		return read(ctx, space, pages, fn)
 	}
-	awaitFlips := sync.OnceValues(func() (map[uint32][]flip, error) { return s.readFlips(ctx, patched) })
-	if !sweep {
-		go awaitFlips()
-	} else if _, err := awaitFlips(); err != nil { // A sweep must not wait for them while it holds the node's buffers.
-		return err
+	var flipsCame atomic.Bool
+	awaitFlips := sync.OnceValues(func() (map[uint32][]flip, error) {
+		defer flipsCame.Store(true)
+		return s.readFlips(ctx, patched)
+	})
+	go awaitFlips()
+	isPatched := func(p page) bool {
+		_, found := slices.BinarySearch(patched, p.n)
+		return found
 	}
-	err := read(ctx, space, pages, func(batch []page) error {
+	pass := func(batch []page) error {
 		var bases []*page
 		for i, p := range batch {
-			if _, found := slices.BinarySearch(patched, p.n); found {
+			if isPatched(p) {
 				bases = append(bases, &batch[i])
 			}
 		}
@@ -193,8 +199,34 @@ func (s *storedCheckpoint) readForGuest(ctx context.Context, space index.Space, 
 			base.data = applyFlips(buf[i*pageSize:][:pageSize], base.data, flips[base.n])
 		}
 		return fn(slices.DeleteFunc(batch, func(p page) bool { return p.data == nil }))
+	}
+	// A sweep must not wait for the patches while it holds the node's buffers. It keeps copies of the bases that come
+	// before them, or waits for them first if those could be too many.
+	if sweep && int64(len(patched))*pageSize > s.reader.RAM.Limit()/2 {
+		_, _ = awaitFlips()
+	}
+	var mu sync.Mutex
+	var early []page
+	err := read(ctx, space, pages, func(batch []page) error {
+		if sweep && !flipsCame.Load() {
+			batch = slices.DeleteFunc(batch, func(p page) bool {
+				if !isPatched(p) {
+					return false
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				early = append(early, page{p.n, bytes.Clone(p.data)})
+				return true
+			})
+		}
+		return pass(batch)
 	})
 	_, patchErr := awaitFlips()
+	for batch := range slices.Chunk(early, runPages) {
+		if err == nil {
+			err = pass(batch)
+		}
+	}
 	return errors.Join(err, patchErr)
 }
 

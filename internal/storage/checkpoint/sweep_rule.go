@@ -7,8 +7,8 @@ import (
 )
 
 // A fault costs as much as a sweep of many pages, so a guest that will fault often is better served by a sweep of all its
-// memory. But a sweep fetches far more, and slows a guest that needs little. The rule counts, and does not time: a loaded
-// node then decides as an idle one does. journal/sweeps.md has the measurements.
+// memory. But a sweep fetches far more, and slows a guest that needs little. The rule counts faults, and does not time them: a
+// loaded node then decides as an idle one does. journal/sweeps.md has the measurements.
 const (
 	// Each processor, up to sweepProcessors, sweeps pagesPerFault pages from this machine's disk while one fault is served.
 	pagesPerFault   = 32
@@ -20,10 +20,10 @@ const (
 	leastPages     = 256 << 20 / pageSize
 	minSweepFaults = 128
 	// A page of a working set counts for prefetchCost pages of a sweep. It lies apart from the others, and a guest
-	// whose working set is large has many faults beside it.
+	// whose working set is large has many faults beside it. Where the bytes are slow to come, it counts for two.
 	prefetchCost = 4
 	// An awake period is heavy if its prefetch and its faults, with no sweep, would have cost heavySweeps sweeps.
-	heavySweeps = 1.5
+	heavySweeps = 1.2
 )
 
 // SweepAfter returns how many faults this awake period should have before all of the space is loaded. It does no I/O.
@@ -31,31 +31,45 @@ const (
 // That is none if two of the last three periods were heavy. Otherwise the faults must have cost a third of a sweep,
 // and be twice as many as the actor's light periods have. It is math.MaxInt while the link to the packs has no room.
 func (s *Space) SweepAfter() int {
+	after, heavy, _ := s.judgeSweep()
+	if heavy >= 2 {
+		return 0
+	}
+	return after
+}
+
+// IsAlwaysSwept reports whether the last three awake periods were all heavy, and this machine's disk has the packs. It does no I/O.
+func (s *Space) IsAlwaysSwept() bool {
+	_, heavy, isNear := s.judgeSweep()
+	return heavy >= 3 && isNear
+}
+
+// judgeSweep returns SweepAfter's answer for an actor that is not heavy, and counts the heavy periods.
+func (s *Space) judgeSweep() (after, heavy int, isNear bool) {
 	s.im.mu.RLock()
 	parent := s.im.parent
 	s.im.mu.RUnlock()
 	stored := max(parent.index.Count(s.id), leastPages)
 	cost := s.im.engine.sweepCost(stored)
-	if !parent.isMostlyNear(parent.index.Packs) {
+	slowness := parent.reader.DiskSlowness()
+	isNear = parent.isMostlyNear(parent.index.Packs)
+	if !isNear {
 		if room := parent.reader.LinkHasRoom; room == nil || !room() {
-			return math.MaxInt
+			return math.MaxInt, 0, false
 		}
-		cost *= farCost
+		slowness = farCost
 	}
-	heavy := 0
-	after := max(cost/3, minSweepFaults)
+	cost = int(float64(cost) * slowness)
+	after = max(cost/3, minSweepFaults)
 	for _, need := range s.tracker.Before().Needs() {
-		prefetch := prefetchCost * float64(need.Pages) / float64(stored)
+		prefetch := max(prefetchCost/slowness, 2) * float64(need.Pages) / float64(stored)
 		if prefetch+float64(need.Faults)/float64(cost) >= heavySweeps {
 			heavy++
 		} else {
 			after = max(after, 2*need.Faults)
 		}
 	}
-	if heavy >= 2 {
-		return 0
-	}
-	return after
+	return after, heavy, isNear
 }
 
 // sweepCost returns how many faults take as long as a sweep of so many pages from this machine.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 )
 
 // directStore is a memStore on this machine's disk. Its direct reads stand for one copy, and its others for the rest.
@@ -47,6 +48,7 @@ type sweptActor struct {
 	direct *directStore
 	memory []byte
 	head   actor.Root
+	onPage func() // onPage, if set, is called for each page that sweep gets.
 }
 
 const sweptPages = 3 * sweepPages
@@ -83,6 +85,9 @@ func (a *sweptActor) sweep(ctx context.Context, im *Image) (pages int, err error
 				return fmt.Errorf("page %d is wrong", n)
 			}
 			seen[n] = true
+			if a.onPage != nil {
+				a.onPage()
+			}
 		}
 		return nil
 	})
@@ -100,6 +105,33 @@ func TestASweepReadsLongStretchesAndAppliesPatches(t *testing.T) {
 	cost := a.cost(a.expectWholeSweep)
 	if direct := a.direct.reads.Load(); direct < 6 || cost.StoreReads > 40 || cost.Fetched > sweptPages*pageSize {
 		t.Errorf("the sweep made %d direct reads, and cost %+v", direct, cost)
+	}
+}
+
+// The last save's pack, which has the patches, is read only once the sweep has given nearly all else.
+func TestASweepDoesNotWaitForPatches(t *testing.T) {
+	a := newSweptActor(t)
+	im := a.open(alice, a.head)
+	<-im.prefetched
+	patched := storedPages(im.parent.index.Branches[index.Patches])
+	loc, _ := im.parent.index.Get(index.Patches, patched[0])
+	ref, err := im.parent.index.Ref(loc.Place)
+	a.must(err)
+	var given atomic.Int64
+	most := make(chan struct{})
+	a.st.setHook(func(_ context.Context, _ string, id actor.PackID) error {
+		if id == ref.Pack {
+			<-most
+		}
+		return nil
+	})
+	a.onPage = func() {
+		if given.Add(1) == sweptPages-300 {
+			close(most)
+		}
+	}
+	if pages, err := a.sweep(t.Context(), im); err != nil || pages != sweptPages {
+		t.Fatalf("the sweep gave %d pages of %d, and %v", pages, sweptPages, err)
 	}
 }
 
@@ -126,7 +158,7 @@ func TestASweepGivesNothingOfAPackThatIsDamagedEverywhere(t *testing.T) {
 	a := newSweptActor(t)
 	im := a.open(alice, a.head)
 	<-im.prefetched
-	loc, _ := im.parent.index.Get(0, 700)
+	loc, _ := im.parent.index.Get(index.Memory, 700)
 	ref, err := im.parent.index.Ref(loc.Place)
 	a.must(err)
 	a.st.packs[ref.Pack][ref.Offset+ref.Length/2]++

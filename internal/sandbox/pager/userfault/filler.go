@@ -142,6 +142,7 @@ func (f *Filler) dropPageTables() {
 
 // Close removes the filler's mapping. It must follow all other calls.
 func (f *Filler) Close() {
+	f.dropPageTables() // To unmap them all at once would keep this process from mapping anything for 40 ms.
 	f.tables.Lock()
 	defer f.tables.Unlock()
 	_ = unix.Munmap(f.mapping)

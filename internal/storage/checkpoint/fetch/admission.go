@@ -17,6 +17,7 @@ import (
 //   - A free buffer goes to the sweep that is due first, which is the one that would end first if it had the node to itself.
 //     So sweeps run one after another, and a small one passes a large one. Two that shared the node would both be late.
 //   - The reads pass an iopriority.Link, so the disk's queue stays short however slow the disk is. Faults do not pass it.
+//     Large sweeps keep that queue shorter still (sweep_disk.go).
 //   - A stretch is decoded only in a turn, and the turns leave a processor to the faults.
 const (
 	// maxSweepBuffers keeps a disk of 4 GB/s busy while eight processors decode.
@@ -45,6 +46,7 @@ type sweepRoom struct {
 	buffers int
 	unmap   func()
 	disk    iopriority.Link
+	large   sweepDisk
 	turns   chan struct{} // turns is a semaphore for the stretches that are being decoded.
 	given   atomic.Int64  // given counts the buffers that have come back.
 
@@ -152,7 +154,7 @@ func (s *sweepRoom) read(ctx context.Context, n int, fn func() error) error {
 	}
 	return s.disk.Do(ctx, n, func() error {
 		alarm := time.AfterFunc(sweepTimeout, func() { s.change(func() { s.overdue++ }) })
-		err := fn()
+		err := s.large.do(ctx, n, fn)
 		if !alarm.Stop() {
 			s.change(func() { s.overdue-- })
 		}

@@ -109,6 +109,9 @@ func (r *Reader) Read(ctx context.Context, wants []Want, fn Deliver) error {
 			far = append(far, w)
 		}
 	}
+	if r.sweeps != nil && len(far) > 0 && iopriority.Of(ctx) == iopriority.Fault {
+		r.sweeps.large.noteFault(far[0].Pack.Owner)
+	}
 	var spans [][]Want
 	for _, batch := range compressedFirst(batches(Plan(far), r.rangesPerRequest())) {
 		spans = append(spans, join(batch))

@@ -74,6 +74,11 @@ func (r *Reader) Sweep(ctx context.Context, stretches []Stretch, fn func(first u
 	}
 	class := iopriority.Of(ctx)
 	due := dueTime(class, pages)
+	if pages >= largeSweep {
+		var end func()
+		ctx, end = r.sweeps.large.begin(ctx, stretches)
+		defer end()
+	}
 	var mu sync.Mutex // mu guards missed.
 	var next atomic.Int64
 	workers, ctx := errgroup.WithContext(ctx)

@@ -1,13 +1,11 @@
 package workset
 
-import "math"
-
 // scanPages is the most pages that one fault of a scan is taken to load.
 const scanPages = 32
 
 // A Need is what one period needed.
 type Need struct {
-	// Pages counts the pages that it touched. It is math.MaxInt32 if those were far more than usual.
+	// Pages counts the pages that it touched. If those were far more than usual, both fields are guesses.
 	Pages int
 	// Faults estimates its faults, if only the prediction had helped it. It counts the runs of pages that neither of the two
 	// periods before had touched. A guest that has been swept has no faults to count, and each page that it touches seems to
@@ -19,7 +17,8 @@ type Need struct {
 func (h History) Needs() (needs []Need) {
 	const periods = 3
 	for range min(h.sweeps, periods) {
-		needs = append(needs, Need{Pages: math.MaxInt32})
+		pages := max(4*h.typical(), 64*mib)
+		needs = append(needs, Need{pages, pages / scanPages})
 	}
 	for range min(h.shorts, maxUnusual) {
 		needs = append(needs, Need{})
