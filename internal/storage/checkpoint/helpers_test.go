@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -251,4 +252,13 @@ func prose(rng *rand.Rand, pages int) []byte {
 func keyOf(n int) (key [16]byte) {
 	binary.LittleEndian.PutUint64(key[:], uint64(n))
 	return key
+}
+
+// The process has one encoder and one decoder. If a test on fake time made them, no other test could use their channels.
+func init() {
+	pack.Compress(make([]byte, pageSize))
+	const zstdFrameOfNothing = "\x01\x28\xb5\x2f\xfd\x20\x00\x01\x00\x00"
+	if _, err := pack.Decode([]byte(zstdFrameOfNothing), pageSize); err != nil {
+		panic(err)
+	}
 }
