@@ -221,9 +221,17 @@ func (p *Pager) Close() {
 // To free them takes 100 ms for 400 MiB, and whoever waits for the sandbox to end need not wait for that.
 func (p *Pager) KeepPages() (free func()) {
 	p.keepsPages.Store(true)
+	// The pages go with the last descriptor. If they went with the filler's mapping, nobody could map anything meanwhile.
+	held := -1
+	if conn, err := p.file.SyscallConn(); err == nil {
+		conn.Control(func(fd uintptr) { held, _ = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) // It fails if the pages are gone.
+	}
 	return func() {
-		if p.filler != nil { // Its mapping holds the file.
+		if p.filler != nil {
 			p.filler.Close()
+		}
+		if held >= 0 {
+			unix.Close(held)
 		}
 	}
 }

@@ -2,6 +2,9 @@ package pager
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -87,6 +90,30 @@ func TestASweepWaitsForRAM(t *testing.T) {
 	s.faultTimes(reconsiderEvery, 1)
 	<-released
 	s.awaitWhole()
+}
+
+func TestKeptPagesOutliveTheSandboxUntilTheyAreFreed(t *testing.T) {
+	memory, pageMap := onePage(t)
+	s := newSentry(t, memory, pageMap)
+	s.awaitWhole()
+	info, err := s.file.Stat()
+	check(t, err)
+	isOpen := func() bool {
+		open, _ := filepath.Glob("/proc/self/fd/*")
+		return slices.ContainsFunc(open, func(path string) bool {
+			other, err := os.Stat(path)
+			return err == nil && os.SameFile(info, other)
+		})
+	}
+	free := s.KeepPages()
+	s.file.Close()
+	if !isOpen() {
+		t.Error("the pages went with the sandbox's file")
+	}
+	free()
+	if isOpen() {
+		t.Error("the pages were never freed")
+	}
 }
 
 // endlessSweep holds each load of many pages until it is called off.

@@ -17,13 +17,16 @@ const (
 	farCost = 4
 	// The faults of a small guest are soon over, and a sweep would multiply the bytes of a crowd of them. So a guest is
 	// judged as if it had at least leastPages, and is not swept for fewer than minSweepFaults.
-	leastPages     = 256 << 20 / pageSize
+	leastPages     = 400 << 20 / pageSize
 	minSweepFaults = 128
 	// A page of a working set counts for prefetchCost pages of a sweep. It lies apart from the others, and a guest
 	// whose working set is large has many faults beside it. Where the bytes are slow to come, it counts for two.
 	prefetchCost = 4
 	// An awake period is heavy if its prefetch and its faults, with no sweep, would have cost heavySweeps sweeps.
 	heavySweeps = 1.2
+	// That estimate is low, and a sweep is as good from evenSweeps on. An actor whose last three periods all came to that has
+	// no light ones to spoil, so all three count as heavy.
+	evenSweeps = 0.75
 )
 
 // SweepAfter returns how many faults this awake period should have before all of the space is loaded. It does no I/O.
@@ -61,13 +64,21 @@ func (s *Space) judgeSweep() (after, heavy int, isNear bool) {
 	}
 	cost = int(float64(cost) * slowness)
 	after = max(cost/3, minSweepFaults)
+	even := 0
 	for _, need := range s.tracker.Before().Needs() {
 		prefetch := max(prefetchCost/slowness, 2) * float64(need.Pages) / float64(stored)
-		if prefetch+float64(need.Faults)/float64(cost) >= heavySweeps {
+		sweeps := prefetch + float64(need.Faults)/float64(cost)
+		if sweeps >= evenSweeps {
+			even++
+		}
+		if sweeps >= heavySweeps {
 			heavy++
 		} else {
 			after = max(after, 2*need.Faults)
 		}
+	}
+	if even >= 3 {
+		heavy = even
 	}
 	return after, heavy, isNear
 }

@@ -224,6 +224,21 @@ func TestHeavyWakesAreSweptFromTheStartUntilTheyTurnLight(t *testing.T) {
 	}
 }
 
+func TestWakesThatAreAllNearlyHeavyAreSweptFromTheStart(t *testing.T) {
+	a := newSweptActor(t)
+	var eager []bool
+	for period := range uint32(5) {
+		var used []uint32
+		for n := period; n < sweptPages; n += 9 {
+			used = append(used, n)
+		}
+		eager = append(eager, a.sweepAfter(used) == 0)
+	}
+	if want := []bool{false, false, false, true, true}; !slices.Equal(eager, want) {
+		t.Errorf("the wakes that are swept from the start are %v, and should be %v", eager, want)
+	}
+}
+
 func TestALightActorsUsualFaultsBeginNoSweep(t *testing.T) {
 	a := newSweptActor(t)
 	const faults = minSweepFaults + 20
