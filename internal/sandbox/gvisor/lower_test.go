@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,6 +82,18 @@ func damageImage(t testing.TB, dir, how string, random *rand.Rand) {
 
 func TestMemorySurvivesAnyHistoryOfRungs(t *testing.T) { bothWays(t, memorySurvivesAnyHistoryOfRungs) }
 
+// The guest has no image on disk, and is swept at its wakes or after a few faults, while it runs.
+func TestMemorySurvivesAnyHistoryOfSweeps(t *testing.T) {
+	bothWays(t, func(t *testing.T, r *rig) {
+		var asked atomic.Int64
+		r.sweepAfter = func() int { return int(asked.Add(1) % 2 * 8) }
+		memorySurvivesAnyHistoryOfRungs(t, r)
+		if asked.Load() < 3 {
+			t.Errorf("a sweep was considered only %d times", asked.Load())
+		}
+	})
+}
+
 func memorySurvivesAnyHistoryOfRungs(t *testing.T, r *rig) {
 	dir := t.TempDir()
 	g := r.boot()
@@ -99,7 +112,11 @@ func memorySurvivesAnyHistoryOfRungs(t *testing.T, r *rig) {
 			moment := time.Duration(random.IntN(60_000)) * time.Microsecond
 			switch pick("lower", "lower", "lower", "cancel", "raise", "save", "damage") {
 			case "lower":
-				check(t, g.Lower(context.Background(), where))
+				if r.sweepAfter != nil && where == dir {
+					check(t, g.Unload(context.Background()))
+				} else {
+					check(t, g.Lower(context.Background(), where))
+				}
 			case "cancel":
 				ctx, cancel := context.WithTimeout(context.Background(), moment)
 				if err := g.Lower(ctx, where); !errors.Is(err, context.DeadlineExceeded) {

@@ -80,6 +80,13 @@ func eventually(t testing.TB, what string, ok func() bool) {
 	}
 }
 
+type sweptRAM struct {
+	*ram
+	after func() int
+}
+
+func (m sweptRAM) SweepAfter() int { return m.after() }
+
 // ram is a Memory. Its working set is what the last wake used.
 type ram struct {
 	mu          sync.Mutex
@@ -180,6 +187,8 @@ func (m *ram) Discard(off, n int64) error {
 
 // rig is a pool, and a plain folder that serves as one guest's volume.
 type rig struct {
+	sweepAfter func() int // sweepAfter, if set, makes the guests' Memory a pager.Sweeper.
+
 	restoreFrozen bool // restores leave their guests frozen
 
 	t    testing.TB
@@ -256,6 +265,9 @@ func (r *rig) start(from *image) (*guest, error) {
 		o.Kernel = func() ([]byte, error) { return from.kernel, nil }
 	}
 	o.Memory = g.memory
+	if r.sweepAfter != nil {
+		o.Memory = sweptRAM{g.memory, r.sweepAfter}
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	var err error
