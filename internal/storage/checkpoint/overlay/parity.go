@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
 	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
 
@@ -19,9 +20,12 @@ const (
 type parity struct {
 	file *os.File
 
-	mu   sync.Mutex
-	size int64 // size is how far the file has been written.
-	sums map[int64]*[pageSize]byte
+	// repairing keeps writes out during a repair, so that the sums agree with the file. It is taken before mu.
+	repairing sync.RWMutex
+
+	mu      sync.Mutex
+	written pageset.Set // written has the pages that may be other than zeros.
+	sums    map[int64]*[pageSize]byte
 }
 
 func newParity(file *os.File) *parity {
@@ -38,46 +42,63 @@ func (p *parity) sumLocked(off int64) []byte {
 	return p.sums[column(off)][:]
 }
 
-// readLocked gives zeros for what has never been written. It does so too for what cannot be read, which is then damage like any other.
-func (p *parity) readLocked(into []byte, off int64) {
-	n := 0
-	if off < p.size {
-		n, _ = p.file.ReadAt(into, off)
-	}
+// read gives zeros for what cannot be read, which is then damage like any other.
+func (p *parity) read(into []byte, off int64) {
+	n, _ := p.file.ReadAt(into, off)
 	clear(into[n:])
 }
 
-// write writes whole pages.
-func (p *parity) write(run []byte, off int64) error {
-	change, free := buffer.Get(len(run))
-	defer free()
+// markWritten notes that some pages are about to be written, and reports whether any has been before.
+func (p *parity) markWritten(off int64, size int) (before bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.readLocked(change, off)
+	for page := off / pageSize; page < (off+int64(size))/pageSize; page++ {
+		before = !p.written.Add(uint32(page)) || before
+	}
+	return before
+}
+
+// write writes whole pages. No two calls may have the same page at once.
+func (p *parity) write(run []byte, off int64) error {
+	p.repairing.RLock()
+	defer p.repairing.RUnlock()
+	if p.markWritten(off, len(run)) {
+		old, free := buffer.Get(len(run))
+		defer free()
+		p.read(old, off)
+		p.add(old, off) // This takes them out of the sums.
+	}
 	_, err := p.file.WriteAt(run, off)
-	p.size = max(p.size, off+int64(len(run)))
 	if err != nil { // A part may have been written.
 		run = make([]byte, len(run))
-		p.readLocked(run, off)
+		p.read(run, off)
 	}
-	subtle.XORBytes(change, change, run)
+	p.add(run, off)
+	return err
+}
+
+// add adds whole pages to their sums.
+func (p *parity) add(run []byte, off int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for i := 0; i < len(run); i += pageSize {
 		sum := p.sumLocked(off + int64(i))
-		subtle.XORBytes(sum, sum, change[i:])
+		subtle.XORBytes(sum, sum, run[i:])
 	}
-	return err
 }
 
 // repair makes the page at off again from the rest of its column, and returns it decrypted.
 // It returns nil if another page of that column is damaged too.
 func (p *parity) repair(off int64, s *seal) []byte {
+	p.repairing.Lock()
+	defer p.repairing.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sealed := [pageSize]byte(p.sumLocked(off))
 	page := make([]byte, pageSize, pageSize+tagSize)
 	for at := column(off); at < column(off)+stripeSize; at += rowSize {
 		if at != off {
-			p.readLocked(page, at)
+			p.read(page, at)
 			subtle.XORBytes(sealed[:], sealed[:], page)
 		}
 	}
