@@ -124,3 +124,24 @@ func TestFilesAreOpenedOnceAndClosedInBatches(t *testing.T) {
 		t.Errorf("so many files were open after each read: %v", counts)
 	}
 }
+
+func TestAWaitingProcessGetsNoStubUntilItRuns(t *testing.T) {
+	const idlers = 12
+	bothWays(t, func(t *testing.T, r *rig) {
+		g := r.boot()
+		g.do("add-idlers", idlers)
+		// An idler that has yet to begin its wait runs once more, after the first wake.
+		eventually(t, "a wake leaves the idlers out", func() bool {
+			g = g.cycle()
+			g.do("ping")
+			return len(stubCalls(g)) < idlers/2
+		})
+		g = g.cycle() // This one saves processes that have no stub.
+		if got := g.number("rouse-idlers", idlers); got != idlers {
+			t.Errorf("%d idlers passed their byte on, want %d", got, idlers)
+		}
+		if n := len(stubCalls(g)); n <= idlers {
+			t.Errorf("there are %d stub threads, after %d idlers have run", n, idlers)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"syscall"
@@ -27,6 +28,26 @@ func init() {
 	ops["fork-among-threads"] = func(a args) any {
 		writePage(uintptr(a.int(0)))
 		return fork()
+	}
+
+	// add-idlers starts processes that each wait to pass one byte on. rouse-idlers sends the bytes, and counts those that come back.
+	var in, out [2]int
+	ops["add-idlers"] = func(a args) any {
+		check(unix.Pipe(in[:]))
+		check(unix.Pipe(out[:]))
+		for range a.int(0) {
+			forkIdler(uintptr(in[0]), uintptr(out[1]))
+			must(unix.Read(out[0], make([]byte, 1)))
+		}
+		return "ok"
+	}
+	ops["rouse-idlers"] = func(a args) any {
+		must(unix.Write(in[1], bytes.Repeat([]byte("x"), a.int(0))))
+		got := make([]byte, a.int(0))
+		for i := range got {
+			must(unix.Read(out[0], got[i:i+1]))
+		}
+		return bytes.Count(got, []byte("x"))
 	}
 
 	// copy-a-page writes to a private mapping of a file, and removes the mapping.
@@ -71,6 +92,20 @@ func forkAlone(address, done uintptr) {
 	writePage(address)
 	syscall.RawSyscall(unix.SYS_FORK, 0, 0, 0)
 	syscall.RawSyscall(unix.SYS_WRITE, done, uintptr(unsafe.Pointer(&touched)), 1)
+	for {
+		syscall.RawSyscall(unix.SYS_PAUSE, 0, 0, 0)
+	}
+}
+
+//go:nosplit
+func forkIdler(in, out uintptr) {
+	if pid, _, _ := syscall.RawSyscall(unix.SYS_FORK, 0, 0, 0); pid != 0 {
+		return
+	}
+	var b byte
+	syscall.RawSyscall(unix.SYS_WRITE, out, uintptr(unsafe.Pointer(&b)), 1)
+	syscall.RawSyscall(unix.SYS_READ, in, uintptr(unsafe.Pointer(&b)), 1)
+	syscall.RawSyscall(unix.SYS_WRITE, out, uintptr(unsafe.Pointer(&b)), 1)
 	for {
 		syscall.RawSyscall(unix.SYS_PAUSE, 0, 0, 0)
 	}
