@@ -41,7 +41,9 @@ The two need not be told apart: since format 10, a new cluster's identity gets t
 To wait for every member, as the switch of a rolling upgrade does, would also have cured it, but a start with one dead machine must serve.
 
     go test ./internal/registry -run 'LocksOutEarlierClients|LocksOutClientsOfFormat3'
-    sudo go test ./test/knownissues -run TestAnOldBuildThatMissedAnUpgradeDoesNotServe
+    sudo go test ./test/knownissues -run MissedAnUpgradeDoesNotServe
+
+With the real program of format 3 as the frozen node and as the members, that node took a new lease after an upgrade to format 9, and stopped after one to format 10.
 
 The same start gives checksums to the rows from before format 7. Each member rewrites its own file. To put each key again through the log was rejected, since some keys' versions are counters, and revisions are compared.
 Rot that came before that start gets a checksum too.

@@ -24,3 +24,7 @@ func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
 func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
 	expectFixed(t, "old_node_misses_upgrade.py")
 }
+
+func TestAnOldBuildOfFormat3ThatMissedAnUpgradeDoesNotServe(t *testing.T) {
+	expectFixed(t, "oldest_node_misses_upgrade.py")
+}

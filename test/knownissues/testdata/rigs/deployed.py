@@ -169,7 +169,8 @@ class Cluster:
             self.add_store(f"s{i}", f"m{i}")
         for p in self.members + list(self.stores.values()):
             p.start()
-        self.torpor(*found, *self.join)
+        if found:  # Format 3 has no such step.
+            self.torpor(*found, *self.join)
         for i in range(1, nodes + 1):
             self.add_node("--machine", f"m{i}", "--host", f"127.0.0.{i}", *self.join, *node_flags).start()
         need(self.ready(), "the cluster did not become ready")
