@@ -79,11 +79,16 @@ func TestTheStoredFormOfEgressHeaders(t *testing.T) {
 	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
 	rec := actor.Record{ID: "a", UID: ownUID, Template: "box"}
 	rec.Limits.SetsHeaders = true
-	rec.Limits.SetsPrivileged = true
-	rec.Limits.Privileged = true
 	rec.Limits.EgressHeaders = []actor.EgressHeader{{Host: "h", Name: "n", Value: "v", Owner: "o", Encrypted: "e"}}
 	checkStoredForm(t, rec, encode, decodeRecord,
 		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"0600000000"+"08010168016e0176016f0165")
+}
+
+func TestTheStoredFormOfAPrivilege(t *testing.T) {
+	encode := func(r actor.Record) []byte { return encodeRecord(r, stamp{1, 7: 2}) }
+	rec := actor.Record{ID: "a", UID: ownUID, Template: "box", Limits: actor.Limits{Privileged: true, SetsPrivileged: true}}
+	checkStoredForm(t, rec, encode, decodeRecord,
+		"0101000000000000020102030000000000000000000000000403626f78000000000000000000000000"+"0600000000"+"4601")
 }
 
 func TestARecordThatNamesTheAttemptWhichCreatedItIsStillRead(t *testing.T) {
