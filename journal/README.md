@@ -211,6 +211,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [locality](locality.md): waking an actor on a machine that holds its packs, and reading them without a server.
 - [one-wake](one-wake.md): a timeline of one wake from the store, and the changes that halved it.
 - [small-wakes](small-wakes.md): where the CPU time of one small wake goes.
+- [small-actors](small-actors.md): what makes the tail of a small wake, and when such an actor is loaded whole.
 - [placement-by-speed](placement-by-speed.md): a slow or busy node leaves wakes to others.
 - [router-cache](router-cache.md): routers remember where actors are held, and keep their connections.
 - [held-sleepers](held-sleepers.md): a node keeps its sleepers.

@@ -1,6 +1,6 @@
 # Five waits that a wake from packs no longer has
 
-2027-01-08. Status: in use. The targets for large wakes and for the crowd are missed.
+2027-01-08. Status: in use, but for its bulk read of files, which [small-actors](small-actors.md) replaced. The targets for large wakes and for the crowd are missed.
 
 On real machines, a small actor's wake from packs cost 47 ms for its restore, and 35 more in the guest than a running actor's request.
 A timeline showed steps that waited for one another with no need, and 31 reads of files in a row. We made five small changes.
