@@ -39,7 +39,7 @@ A request that meets a cut also waits for that, which took 34 on average and 146
 
 ## The rule
 
-A space is small if it has at most 64 MiB that is not its template's. So the template's size does not matter, as it does for [the sweep of all memory](sweeps.md).
+A space is small if it has at most 64 MiB that is not its template's. So the template's size does not matter, as it does for the sweep of all memory.
 
 - Memory is swept after 16 faults, or after half the faults that the sweep costs if that is more.
 - Files are swept after 6 misses, or after one for each 3 MiB if that is more. This replaces [the bulk read of 8 MiB](quicker-wakes.md).
@@ -101,4 +101,5 @@ Above 8 MiB a sweep also needs the packs on this machine, a disk that is not slo
 ## Wrong guesses
 
 - We expected a sweep after a few misses to be enough. For so short a request, only one that overlaps the restore gains anything on a quiet disk.
+- We kept a small actor's swept files out of its history altogether, and a fill then lacked files that it had read. They are now remembered for fills alone.
 - We first took a guest with 30 faults for light, since they cost only 10. That holds only while the disk is idle.

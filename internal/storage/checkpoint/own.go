@@ -25,8 +25,14 @@ const (
 	blocksPerMiss = 1 << 20 / pageSize
 )
 
-// IsSmall reports whether few of the stored pages are not the template's. It does no I/O.
-func (s *Space) IsSmall() bool { return s.im.newest().countOwn(s.id, smallSpace) <= smallSpace }
+// MarkSwept notes swept pages whose use nothing will show. If they counted as used, they would drown the real ones in the history.
+// So they are remembered only for a fill, and only in a small space, which a fill can afford to bring whole.
+// journal/file-sweeps.md has the figures.
+func (s *Space) MarkSwept(pages []uint32) {
+	if s.im.newest().countOwn(s.id, smallSpace) <= smallSpace {
+		s.tracker.MarkMaybe(pages)
+	}
+}
 
 // OwnSweepAfter returns how many misses this awake period should have before all that Own returns is loaded. It does no I/O.
 //

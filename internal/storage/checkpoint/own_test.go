@@ -78,13 +78,25 @@ func TestOwnPagesAreSweptOnlyFromNearbyAndAsFarAsTheNodeHasRoom(t *testing.T) {
 	}
 }
 
+func TestASmallSpacesSweptPagesAreForAFillAndNotForAWake(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 64*mib, 0)
+	im := r.open(alice, smallActor(r))
+	im.Disk.MarkUsed(pageRange(0, 50))
+	im.Disk.MarkSwept(pageRange(100, 1000))
+	im = r.open(alice, r.save(im))
+	if predicted, recalled := len(im.Disk.working()), len(slices.Concat(im.Disk.Recent()...)); predicted != 50 || recalled != 1050 {
+		t.Errorf("%d pages are predicted, and %d recalled", predicted, recalled)
+	}
+}
+
 func TestALargeSpaceHasNoSweepOfItsOwnPages(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 256*mib, 0)
 	im := r.open(alice, actor.Root{})
 	r.must(im.Disk.WriteAt(slices.Repeat([]byte{1}, (smallSpace+1)*pageSize), 0))
 	r.save(im)
-	if after := im.Disk.OwnSweepAfter(); after != math.MaxInt || im.Disk.IsSmall() {
+	if after := im.Disk.OwnSweepAfter(); after != math.MaxInt {
 		t.Errorf("a sweep begins after %d misses", after)
 	}
 }

@@ -21,8 +21,9 @@ type Tracker struct {
 	mu     sync.Mutex
 	before History
 	used   pageset.Set
-	order  []uint32 // order has the earliest pages, in the order of their first use.
-	early  []uint32 // early has all that had been used at the last Learn that saw no sweep.
+	maybe  pageset.Set // maybe has the pages of MarkMaybe.
+	order  []uint32    // order has the earliest pages, in the order of their first use.
+	early  []uint32    // early has all that had been used at the last Learn that saw no sweep.
 
 	matched  slotSet     // matched has the earlier periods that this one has been found to be like.
 	expected pageset.Set // expected has the pages that are about to be read on a guess.
@@ -45,6 +46,7 @@ func (t *Tracker) Restart(before History) {
 	defer t.mu.Unlock()
 	t.before = before
 	t.used = pageset.Set{}
+	t.maybe = pageset.Set{}
 	t.order = nil
 	t.early = nil
 	t.matched = 0
@@ -56,6 +58,15 @@ func (t *Tracker) Mark(pages []uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.markLocked(pages)
+}
+
+// MarkMaybe notes pages that may have been touched. The recall remembers them, but no prediction does.
+func (t *Tracker) MarkMaybe(pages []uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, page := range pages {
+		t.maybe.Add(page)
+	}
 }
 
 // Guess says that pages are about to be read on a guess.
@@ -116,7 +127,7 @@ func (t *Tracker) markLocked(pages []uint32) {
 func (t *Tracker) Learn(stored int) History {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := AwakePeriod{All: t.used.Sorted(), Early: t.early, matched: t.matched, grain: t.Grain}
+	s := AwakePeriod{All: t.used.Sorted(), maybe: t.maybe.Sorted(), Early: t.early, matched: t.matched, grain: t.Grain}
 	s.First = slices.Sorted(slices.Values(t.order[:min(len(t.order), firstPages)]))
 	if !t.before.IsSweep(len(s.All), stored) {
 		t.early = s.All

@@ -44,8 +44,9 @@ type AwakePeriod struct {
 	Early []uint32 // Early is what the period had touched before it became a sweep, if it is one.
 	First []uint32 // First is the pages that it began with.
 
-	matched slotSet // matched has the earlier periods that it was found to be like.
-	grain   uint32  // grain is the Tracker's Grain.
+	maybe   []uint32 // maybe is what it may have touched as well.
+	matched slotSet  // matched has the earlier periods that it was found to be like.
+	grain   uint32   // grain is the Tracker's Grain.
 }
 
 // typical is the lower median of the periods' sizes.
@@ -74,7 +75,11 @@ func (h History) Add(s AwakePeriod, stored int) History {
 		h.First = s.First
 	}
 	if len(s.All) > 0 {
-		h.recall = h.recall.add(roundOut(s.All, s.grain), s.matched)
+		recalled := s.All
+		if len(s.maybe) > 0 {
+			recalled = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.All, s.maybe))))
+		}
+		h.recall = h.recall.add(roundOut(recalled, s.grain), s.matched)
 	}
 	used := s.All
 	unusual := 0 // This counts the periods of this one's kind in a row, if it is an unusual kind.
