@@ -140,7 +140,8 @@ func TestWhatAPrivilegedGuestCanDo(t *testing.T) {
 	rig.Check(t, err)
 	endpoint, err := url.Parse(bucket.Query().Get("endpoint"))
 	rig.Check(t, err)
-	_, err = s.SetLimits(t.Context(), s.id, client.Limits{AllowEgress: []string{"localhost:" + allowed, "localhost:" + endpoint.Port()}})
+	hosts := []string{"localhost:" + allowed, "localhost:" + endpoint.Port(), "listed.example:443"}
+	_, err = s.SetLimits(t.Context(), s.id, client.Limits{AllowEgress: hosts})
 	rig.Check(t, err)
 
 	t.Run("run containers as tests do", func(t *testing.T) {
@@ -163,6 +164,12 @@ func TestWhatAPrivilegedGuestCanDo(t *testing.T) {
 			rig.Equal(t, "an allowed port", s.sh(t, "docker run --rm "+run+allowed), "hello")
 			rig.Equal(t, "another", s.sh(t, "docker run --rm "+run+forbidden), "ConnectionRefusedError")
 			sleep(t, s.Client, s.id, client.DropAll)
+		}
+		for _, network := range []string{"bridge", "app_default"} {
+			lookUp := "docker run --rm --network " + network +
+				" parts python3 -c 'import socket, sys; print(socket.gethostbyname(sys.argv[1])[:5])' "
+			rig.Equal(t, "a listed name on "+network, s.sh(t, lookUp+"listed.example"), "198.1")
+			rig.Equal(t, "another name on "+network, s.sh(t, lookUp+"other.example || echo unknown"), "unknown")
 		}
 		rig.Equal(t, "a call that a sleep has cut", s.sh(t, "docker wait waits >&2; docker logs waits"), "hello\nConnectionResetError")
 	})
