@@ -48,7 +48,9 @@ func PieceAt(f *os.File, off int64) error {
 		return err
 	}
 	return InTurn(f, func() (failure error) {
-		err := raw.Control(func(fd uintptr) { failure = unix.SyncFileRange(int(fd), off, Piece, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+		err := raw.Control(func(fd uintptr) {
+			failure = unix.SyncFileRange(int(fd), off, Piece, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		})
 		if err != nil {
 			return err
 		}
