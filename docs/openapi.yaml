@@ -1381,5 +1381,6 @@ components:
         max_busy_ns: {type: integer, format: int64}
         checkpoint_every_ns: {type: integer, format: int64, description: "How long acknowledged work may go unsaved, from 1 s to 1 h. If absent, each node decides."}
         concurrent: {type: boolean, description: "A request to the template's own port does not wait for the last to begin its response."}
+        keep_connection: {type: boolean, description: "A request to the template's own port may come on the last one's connection."}
         ignore_sync: {type: boolean, description: "An answer is not made durable by its guest's fsync."}
         exact_timers: {type: boolean, description: "The timers of an E2B sandbox that only polls are not batched."}

@@ -64,7 +64,7 @@ func templateShowCommand() *cobra.Command {
 			if len(t.EgressHeaders) > 0 {
 				fmt.Fprintf(w, "Egress headers\t%v\n", (*headerList)(&t.EgressHeaders))
 			}
-			fmt.Fprintf(w, "Concurrent\t%t\nPrivileged\t%t\n", t.Concurrent, t.Privileged)
+			fmt.Fprintf(w, "Concurrent\t%t\nPrivileged\t%t\nKeep connection\t%t\n", t.Concurrent, t.Privileged, t.KeepConnection)
 			fmt.Fprintf(w, "Memory\t%s\nDisk\t%s\n", (*size)(&t.Memory), (*size)(&t.Disk))
 			fmt.Fprintf(w, "CPUs\t%g\nProcesses\t%d\nMax busy\t%v\nIgnore sync\t%t\n", t.CPUs, t.Processes, t.MaxBusy, t.IgnoreSync)
 			fmt.Fprintf(w, "Exact timers\t%t\n", t.ExactTimers)

@@ -133,6 +133,9 @@ func specFlags(flags *pflag.FlagSet, spec *actor.Spec) {
 	// --privileged lets Docker run. It is off because it opens more of the sentry. Turn it on for guests that run containers
 	// or mount buckets. See journal/privileged.md.
 	flags.BoolVar(&spec.Privileged, "privileged", false, "let the guest run containers and mount file systems")
+	// actor.Spec says what --keep-connection gains, and why it is off.
+	flags.BoolVar(&spec.KeepConnection, "keep-connection", false,
+		"send a request on the last one's connection. The server must read each body")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
 	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,

@@ -43,6 +43,7 @@ func (x *exchange) resumableLocked() bool { return x.Resumable && x.working && !
 
 // settle begins the wait that comes before a freeze.
 func (a *localActor) settle(v view) {
+	a.inc.closeKeptConn()
 	a.settling.Begin(v.Now, a.instance.CPUTime())
 	_ = a.interruptibly(func() error { // If the incarnation has ended, the next view says so.
 		a.settling.WatchEvent = a.instance.LastWatchEvent()

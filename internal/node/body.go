@@ -61,6 +61,8 @@ func (x *exchange) readBody(resp *response) *bodyBuffer {
 			out.err = err
 			out.keep = false
 			out.last = nil // Those bytes would make the answer look whole.
+		} else {
+			x.keepConn()
 		}
 		if out.keep {
 			x.updateQuietly(func() { x.keeping = true })

@@ -31,7 +31,7 @@ func countFields(h http.Header) (n int) {
 	return n
 }
 
-// writeRequest sends the request to the guest as it came, on a connection of its own.
+// writeRequest sends the request to the guest as it came.
 func (x *exchange) writeRequest(conn net.Conn) error {
 	h := x.Header.Clone()
 	if h == nil {
@@ -47,7 +47,9 @@ func (x *exchange) writeRequest(conn net.Conn) error {
 	}
 	peer.SetNumber(h, peer.HeaderEpoch, x.entry.Epoch)
 	peer.SetNumber(h, peer.HeaderSeq, x.entry.Seq)
-	if h.Get("Upgrade") == "" {
+	if x.asksToKeepConn() {
+		h.Set("Connection", "keep-alive")
+	} else if h.Get("Upgrade") == "" {
 		h.Set("Connection", "close")
 	}
 	if x.Trailer != nil { // Only a body in chunks can have one.
@@ -101,6 +103,9 @@ func (x *exchange) readResponse(conn net.Conn) (*http.Response, io.Reader, error
 			return resp, reader, nil
 		case resp.StatusCode >= 200:
 			limited.N = math.MaxInt64
+			if x.asksToKeepConn() && !resp.Close {
+				x.leftOpen = func() bool { return reader.Buffered() == 0 }
+			}
 			endsAtHangUp := resp.Body != http.NoBody && resp.ContentLength < 0 && resp.TransferEncoding == nil
 			if aware, ok := conn.(CrashAwareConn); ok && endsAtHangUp {
 				return resp, untilClosed{resp.Body, aware}, nil

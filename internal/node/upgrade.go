@@ -141,6 +141,9 @@ func (inc *incarnation) cutSilentClients(v view) {
 
 // closeGuestConn closes the connection to the guest. If that cuts the client's bytes short, the guest gets a reset and not a clean end.
 func (x *exchange) closeGuestConn(conn net.Conn) {
+	if kept := x.owner.decide(false); kept {
+		return
+	}
 	cutShort := !x.sentWhole.Load() || x.upstreamOpen.Load()
 	if aborter, ok := conn.(interface{ Abort() }); ok && cutShort {
 		aborter.Abort()

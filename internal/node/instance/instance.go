@@ -119,6 +119,7 @@ type guestConn interface {
 	node.MeteredConn
 	node.OrderedConn
 	node.QueuedConn
+	node.ReusableConn
 	CloseWrite() error
 	Abort()
 }

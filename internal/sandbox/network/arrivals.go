@@ -79,8 +79,10 @@ func (a *arrivals) note(segment header.TCP) {
 		log.ourFirstByte = seqnum.Value(segment.AckNumber())
 		log.firstByte = seqnum.Value(segment.SequenceNumber()).Add(1)
 	case log.connected && size > 0 && len(log.segments) < maxArrivals:
-		offset := log.firstByte.Size(seqnum.Value(segment.SequenceNumber()))
-		log.segments = append(log.segments, arrival{at: a.nowLocked(), end: int64(offset) + int64(size)})
+		// A connection that has been reused may get a segment of its last answer again.
+		if end := seqnum.Value(segment.SequenceNumber()).Add(seqnum.Size(size)); log.firstByte.LessThan(end) {
+			log.segments = append(log.segments, arrival{at: a.nowLocked(), end: int64(log.firstByte.Size(end))})
+		}
 	}
 }
 
@@ -91,6 +93,14 @@ func (log *arrivalLog) noteAcknowledgement(segment header.TCP) {
 		log.isQueued = true
 		close(log.queued)
 	}
+}
+
+// restart has the log begin again, after so many bytes.
+func (a *arrivals) restart(log *arrivalLog, read int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	log.firstByte = log.firstByte.Add(seqnum.Size(read))
+	log.segments = log.segments[:0]
 }
 
 // Queued is closed once the guest has acknowledged a byte on a connection of Dial's, or has hung up.

@@ -114,3 +114,40 @@ func TestAConnectionKnowsWhatTheGuestHasSentBeforeThatIsRead(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 }
+
+func TestOnlyAnOpenAndSilentConnectionIsReusedAndItsOffsetsBeginAfresh(t *testing.T) {
+	g := newGuest(t)
+	nw := g.connect(t)
+	listener := g.listen(t, 80)
+	dialled, err := nw.Dial(patient(t), 80)
+	must(t, err)
+	defer dialled.Close()
+	ours := dialled.(*conn)
+	var theirs net.Conn
+	for theirs == nil || theirs.RemoteAddr().String() != ours.LocalAddr().String() { // Dial may have given up an earlier port.
+		theirs, err = listener.Accept()
+		must(t, err)
+	}
+	for range 2 * maxArrivals {
+		before := time.Now()
+		_, err = theirs.Write([]byte("ab"))
+		must(t, err)
+		_, err = ours.Read(make([]byte, 1))
+		must(t, err)
+		if at, sent := ours.ArrivedAt(0), ours.Sent(t.Context()); at.Before(before) || sent != 2 {
+			t.Fatalf("the guest has sent %d bytes, and the first came %v after it was written", sent, at.Sub(before))
+		}
+		if ours.Reuse() {
+			t.Fatal("a connection with an unread byte is reused")
+		}
+		_, err = ours.Read(make([]byte, 1))
+		must(t, err)
+		if !ours.Reuse() {
+			t.Fatal("a silent connection is not reused")
+		}
+	}
+	theirs.Close()
+	if _, err := ours.Read(make([]byte, 1)); err != io.EOF || ours.Reuse() {
+		t.Errorf("a connection that the guest has closed gives %v, and may be reused", err)
+	}
+}

@@ -54,6 +54,20 @@ func (c *conn) NoteWhole() {
 	}
 }
 
+// Reuse reports whether a connection from Dial is open, with nothing to read or to deliver. If so, it is ready for another request.
+func (c *conn) Reuse() bool {
+	nw := c.network
+	open := tcp.EndpointState(c.ep.State()) == tcp.StateEstablished
+	if !open || c.ep.Readiness(waiter.ReadableEvents) != 0 || c.undelivered() {
+		return false
+	}
+	nw.link.arrivals.restart(c.arrivals, c.read.Swap(0))
+	nw.mu.Lock()
+	defer nw.mu.Unlock()
+	delete(nw.whole, c)
+	return true
+}
+
 // closeDialled closes a connection from Dial. If too many such connections still hold data, it aborts the oldest.
 func (nw *Network) closeDialled(c *conn) error {
 	if c.arrivals != nil {

@@ -120,6 +120,7 @@ type conn struct {
 	call       *call        // call is nil unless the connection is an outbound one.
 	arrivals   *arrivalLog  // arrivals is nil unless the connection is from Dial.
 	written    atomic.Int64 // written counts what the guest has been sent, or is being sent.
+	read       atomic.Int64 // read counts what has been read since the connection was made or reused.
 	closed     atomic.Bool
 	// closedEarly is set if the guest had yet to acknowledge some bytes at the close. Network.mu guards it.
 	closedEarly bool
@@ -142,6 +143,7 @@ func (nw *Network) newConn(queue *waiter.Queue, ep tcpip.Endpoint, sendBuffer in
 // Close, and after a reset that a Write has reported, which would pass off half an answer as whole.
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
+	c.read.Add(int64(n))
 	switch {
 	case err != io.EOF:
 	case c.closed.Load():
