@@ -334,3 +334,25 @@ func TestNoHeadSuffersWhileEverythingRunsAtOnce(t *testing.T) {
 	}
 	w.settles(roots...)
 }
+
+func TestTheCollectorRestsOnlyAfterTheGarbageOfAFewCommits(t *testing.T) {
+	w := newWorld(t)
+	rests := func() bool {
+		c := &collector{Config: Config{Registry: w.reg, Store: w.store, Key: testKey, Stats: new(Stats), Log: slog.New(slog.DiscardHandler)}}
+		check(c.scan(w.ctx, 0, 1))
+		return c.resting > 0
+	}
+	if rests() {
+		t.Error("it rests after a scan that found nothing")
+	}
+	in := w.wake("a")
+	in.upload(1100)()
+	in.upload(1100)()
+	if !rests() {
+		t.Error("it does not rest after the garbage of a commit")
+	}
+	must(w.reg.Actors().Delete(w.ctx, in.rec.ID))
+	if rests() {
+		t.Error("it rests after a deletion, whose garbage may leave further notes")
+	}
+}

@@ -28,6 +28,7 @@ func RunTiered(ctx context.Context, cfg Config, tiered store.Store, coldStats *S
 	patient := cfg
 	patient.Store = tiered
 	patient.Every = coldScansEvery * cmp.Or(cfg.Every, time.Second)
+	patient.rare = true
 	patient.Stats = coldStats
 	var second sync.WaitGroup
 	defer second.Wait()

@@ -71,6 +71,8 @@ type Config struct {
 	Rate       int              // Rate is how many bytes a second repairs may read and write.
 	ScrubRate  int              // ScrubRate is how many bytes a second a scrubber may read. Those of other machines' servers share it.
 	ScrubPause time.Duration    // ScrubPause is the shortest time between one scrub of everything and the next.
+	// ObjectScrubPause is what that time grows to for objects, while all is sound. If only ScrubPause is set, it does not grow.
+	ObjectScrubPause time.Duration
 }
 
 // Stats counts this node's work.
@@ -102,6 +104,7 @@ func Run(ctx context.Context, cfg Config) {
 	cfg.Grace = cmp.Or(cfg.Grace, 30*time.Second)
 	cfg.Rate = cmp.Or(cfg.Rate, 64<<20)
 	cfg.ScrubRate = cmp.Or(cfg.ScrubRate, 4<<20)
+	cfg.ObjectScrubPause = cmp.Or(cfg.ObjectScrubPause, cfg.ScrubPause, 10*time.Minute)
 	cfg.ScrubPause = cmp.Or(cfg.ScrubPause, 30*time.Second)
 	cfg.Link = cmp.Or(cfg.Link, new(iopriority.Link))
 	cfg.Stats = cmp.Or(cfg.Stats, new(Stats))

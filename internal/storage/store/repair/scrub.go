@@ -43,18 +43,25 @@ func (r *repairer) keepScrubbing(ctx context.Context) {
 		return mine
 	}
 	r.keepTending(ctx, isMine, func(ctx context.Context, name string) {
-		r.scrubWithRests(ctx, func() bool { return r.scrubServer(ctx, name) })
+		r.scrubWithRests(ctx, r.ScrubPause, func() bool { return r.scrubServer(ctx, name) })
 	})
 }
 
 // scrubWithRests repeats a pass until it returns false. A small store is left alone for most of the time.
-func (r *repairer) scrubWithRests(ctx context.Context, pass func() bool) {
-	for pause := r.ScrubPause; wait.Sleep(ctx, pause) == nil; {
+// The least pause doubles, up to longest, until this node meets damage.
+func (r *repairer) scrubWithRests(ctx context.Context, longest time.Duration, pass func() bool) {
+	least := r.ScrubPause
+	found := r.Stats.Damaged.Load()
+	for pause := least; wait.Sleep(ctx, pause) == nil; {
 		start := time.Now()
 		if !pass() {
 			return
 		}
-		pause = max(r.ScrubPause, min(2*time.Since(start), time.Hour))
+		least = min(2*least, longest)
+		if now := r.Stats.Damaged.Load(); now != found {
+			least, found = r.ScrubPause, now
+		}
+		pause = max(least, min(2*time.Since(start), time.Hour))
 	}
 }
 
@@ -160,9 +167,9 @@ func (r *repairer) repairAmong(ctx context.Context, pace pace, servers replica.S
 }
 
 // keepScrubbingObjects reads every copy of every object, over and over, if their volume falls to this node.
-// Objects are few, and each is judged with all its copies.
+// Objects are few, and each is judged with all its copies. Most are segments of the catalog, which are pruned within minutes.
 func (r *repairer) keepScrubbingObjects(ctx context.Context) {
-	r.scrubWithRests(ctx, func() bool {
+	r.scrubWithRests(ctx, r.ObjectScrubPause, func() bool {
 		if r.mine(seaweed.CatalogVolume) {
 			r.scrubObjects(ctx)
 		}
