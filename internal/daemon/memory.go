@@ -143,12 +143,25 @@ func (d *daemon) startMemoryBound() {
 
 // limitHeap sets Go's memory limit. That is heapMemory, unless more is live than was foreseen.
 func (d *daemon) limitHeap() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	live, overhead := measureHeap()
+	d.liveHeap.Store(live)
+	debug.SetMemoryLimit(max(d.heapMemory(), heapFor(live)+overhead))
+}
+
+// measureHeap returns the live bytes of the heap, and what else counts against Go's limit and is no room for garbage:
+// stacks, the runtime's own records, and the gaps between objects. See journal/small-cycles.md.
+func measureHeap() (live, overhead int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for _, class := range []string{
+		"heap/stacks", "heap/unused", "metadata/mspan/inuse", "metadata/mspan/free", "metadata/other", "profiling/buckets", "other",
+	} {
+		samples = append(samples, metrics.Sample{Name: "/memory/classes/" + class + ":bytes"})
+	}
 	metrics.Read(samples)
-	live := samples[0].Value.Uint64()
-	stacks := samples[1].Value.Uint64()
-	d.liveHeap.Store(int64(live))
-	debug.SetMemoryLimit(max(d.heapMemory(), heapFor(int64(live))+int64(stacks)))
+	for _, sample := range samples[1:] {
+		overhead += int64(sample.Value.Uint64())
+	}
+	return int64(samples[0].Value.Uint64()), overhead
 }
 
 // ownMemory returns the RAM that the node holds or sets aside for everything but its guests.
