@@ -58,6 +58,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [base](base.md): when the ready-made template is built, what a first command costs, and how tools compare with the host.
 - [awake](awake.md): why `git status`, `rg` and `gcc` were slow in an actor that is awake, and the patches that speed them up.
 - [e2b](e2b.md): serving E2B's SDK, which sends no request ids, and when an E2B sandbox may sleep.
+- [idle-sandboxes](idle-sandboxes.md): what an idle Claude Code and Codex do, and how rarer saves and batched timers cut their cost.
 - [e2b-running](e2b-running.md): how a running E2B sandbox makes progress, and what that costs while it only waits.
 - [e2b-speed](e2b-speed.md): the time to create twenty E2B sandboxes at once.
 - [service-clock](service-clock.md): why neither a wrong clock nor an outage deletes an E2B sandbox.
@@ -215,6 +216,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [placement-by-speed](placement-by-speed.md): a slow or busy node leaves wakes to others.
 - [router-cache](router-cache.md): routers remember where actors are held, and keep their connections.
 - [held-sleepers](held-sleepers.md): a node keeps its sleepers.
+- [kept-connections](kept-connections.md): using one connection to a guest for several requests, without ever sending one twice.
+- [small-cycles](small-cycles.md): what the registry, the catalog, the collector and Go's runtime spend around a small cycle.
 - [small-requests](small-requests.md): small requests, and the idle cluster.
 - [small-saves](small-saves.md): the CPU time of a small save.
 - [request-cost](request-cost.md): what a request costs its node.
