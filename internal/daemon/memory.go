@@ -142,26 +142,30 @@ func (d *daemon) startMemoryBound() {
 }
 
 // limitHeap sets Go's memory limit. That is heapMemory, unless more is live than was foreseen.
+//
+// The gaps between objects and the runtime's own records count against that limit, and would take most of the room for garbage.
+// So they are added, as far as the node can spare the RAM. One of up to 1 GiB cannot. See journal/small-cycles.md.
 func (d *daemon) limitHeap() {
-	live, overhead := measureHeap()
+	live := readMetrics("/gc/heap/live:bytes")
+	stacks := readMetrics("/memory/classes/heap/stacks:bytes")
+	overhead := readMetrics("/memory/classes/heap/unused:bytes", "/memory/classes/metadata/mspan/inuse:bytes",
+		"/memory/classes/metadata/other:bytes", "/memory/classes/profiling/buckets:bytes", "/memory/classes/other:bytes")
+	spare := max(d.Memory-1<<30, 0) / 12
 	d.liveHeap.Store(live)
-	debug.SetMemoryLimit(max(d.heapMemory(), heapFor(live)+overhead))
+	debug.SetMemoryLimit(max(d.heapMemory(), heapFor(live)+stacks+min(overhead, spare)))
 }
 
-// measureHeap returns the live bytes of the heap, and what else counts against Go's limit and is no room for garbage:
-// stacks, the runtime's own records, and the gaps between objects. See journal/small-cycles.md.
-func measureHeap() (live, overhead int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for _, class := range []string{
-		"heap/stacks", "heap/unused", "metadata/mspan/inuse", "metadata/mspan/free", "metadata/other", "profiling/buckets", "other",
-	} {
-		samples = append(samples, metrics.Sample{Name: "/memory/classes/" + class + ":bytes"})
+// readMetrics returns the sum of some of the runtime's metrics.
+func readMetrics(names ...string) (sum int64) {
+	samples := make([]metrics.Sample, len(names))
+	for i, name := range names {
+		samples[i].Name = name
 	}
 	metrics.Read(samples)
-	for _, sample := range samples[1:] {
-		overhead += int64(sample.Value.Uint64())
+	for _, sample := range samples {
+		sum += int64(sample.Value.Uint64())
 	}
-	return int64(samples[0].Value.Uint64()), overhead
+	return sum
 }
 
 // ownMemory returns the RAM that the node holds or sets aside for everything but its guests.
