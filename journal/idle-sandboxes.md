@@ -33,8 +33,6 @@ The first prompt after the long lull took 486 ms, with 200 of the test's own. It
 - **Codex writes to its SQLite log once a minute,** so it never has a quiet minute. It polls little, so it needs no batches. It was saved twice for each such write, and the second save only cleared the record's mark.
   A cut now keeps that mark only if the last work was within 2 s. We did not measure Codex after that.
 
-POLLERS
-
 ## The design
 
 **The checkpoint is put off by one interval at a time.** When it falls due, and nothing has happened since the last cut, it is due again one interval later. So work that ends a lull is saved exactly as soon as before, and no other code has to know of lulls.

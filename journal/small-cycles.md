@@ -44,8 +44,6 @@ Across the nodes and members, Go's scheduler and monitor thread take 27 of that,
 - **The scrub of objects backs off,** from 30 s to 10 minutes, until the node meets damage. It read every copy of every segment, though most are pruned within minutes.
   The scrub of packs does not back off. It is what deletes the packs that the collector has missed, and the check of the promises allows two minutes for that.
 
-CYCLES
-
 **One thread for each process lost.** With `GOMAXPROCS=1` the nodes took 69 ms and the members 53, against 80 to 89 and 58 to 67 in three other runs. That is a sixth, and no node can carry a storm on one thread. [An earlier trial](small-requests.md) found the same.
 
 ## The heap's room for garbage
@@ -64,7 +62,10 @@ At the full count, each node had 124 peers and a bound of about 2 GiB. In eleven
 The rule meant to leave 102 MB for garbage. But Go counts the gaps and its records against the limit, so 32 were left. The limit now has them added.
 By that arithmetic such a node collects a third as often, which gives back about a fifth of its time. It holds about 60 MB more, which comes out of the guests' part. **That has not been measured at the full count.**
 
-HEAP
+In `TestAHeapWithGapsKeepsItsRoomForGarbage`, a heap of 285 MiB with a gap for every four objects is collected after 90 MiB more, and was after 7.
+
+The first form added the overhead on every node. `TestNodeKeepsItsBounds` then found 548 MiB in the processes of a node of 512, in one run on crowded cores.
+So a node now adds at most a twelfth of its bound beyond the first GiB. A smaller node is as it was, and can still collect too often.
 
 We had first guessed that the marking at idle priority was the fault, since it takes cores from guests. It only does the same work sooner.
 More room would gain little: five times the old room saves 25 points of the 31, three times saves 21, and the difference is another 60 MB of the guests' RAM.
