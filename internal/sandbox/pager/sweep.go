@@ -24,6 +24,8 @@ const (
 	// A fault that loads several pages is part of a scan, which windows serve well. The first freeScans of those do not count.
 	// That lets a guest read 30 MiB in runs of 64 KiB.
 	freeScans = 480
+	// None is free for a guest that has more than lightBytes in RAM already. Its scans are likely a collector's.
+	lightBytes = 48 << 20
 )
 
 // sweepState has a lock of its own, which is taken before Pager.mu, since a save holds that throughout.
@@ -57,7 +59,7 @@ func (p *Pager) considerSweep(pages int) bool {
 	s := &p.sweep
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if pages > 1 && s.scans < freeScans {
+	if pages > 1 && s.scans < freeScans && p.isLight() {
 		s.scans++
 	} else if pages > 0 {
 		s.faults++
@@ -84,6 +86,11 @@ func (p *Pager) considerSweep(pages int) bool {
 		}
 	}()
 	return true
+}
+
+func (p *Pager) isLight() bool {
+	resident, _ := p.Size()
+	return resident <= lightBytes
 }
 
 // reserve asks for RAM for a sweep.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // sweepAfter makes a Memory a Sweeper.
@@ -54,6 +56,14 @@ func TestAShortScanBeginsNoSweep(t *testing.T) {
 		}
 		s.call(opLoad, 3*i, 3*i+2)
 	}
+	s.awaitWhole()
+}
+
+func TestNoScanIsFreeForAGuestThatHasMuchInRAM(t *testing.T) {
+	memory, pageMap := unpredicted(t, 250)
+	s := newSentry(t, sweepAfter{memory, 1}, pageMap)
+	check(t, unix.Fallocate(int(s.file.Fd()), 0, 1<<30, lightBytes+pageSize))
+	s.call(opLoad, 0, 2)
 	s.awaitWhole()
 }
 
