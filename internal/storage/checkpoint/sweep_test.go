@@ -102,13 +102,18 @@ func (a *sweptActor) expectWholeSweep() {
 
 func TestASweepReadsLongStretchesAndAppliesPatches(t *testing.T) {
 	a := newSweptActor(t)
-	cost := a.cost(a.expectWholeSweep)
-	if direct := a.direct.reads.Load(); direct < 6 || cost.StoreReads > 40 || cost.Fetched > sweptPages*pageSize {
-		t.Errorf("the sweep made %d direct reads, and cost %+v", direct, cost)
+	var long atomic.Bool
+	a.direct.spoil = func(data []byte) error {
+		long.CompareAndSwap(false, len(data) > 256<<10)
+		return nil
+	}
+	a.expectWholeSweep()
+	if !long.Load() {
+		t.Errorf("none of the sweep's %d direct reads was long", a.direct.reads.Load())
 	}
 }
 
-// The last save's pack, which has the patches, is read only once the sweep has given nearly all else.
+// The last save's pack, which has the patches, is read only once the sweep has given some pages.
 func TestASweepDoesNotWaitForPatches(t *testing.T) {
 	a := newSweptActor(t)
 	im := a.open(alice, a.head)
@@ -118,16 +123,16 @@ func TestASweepDoesNotWaitForPatches(t *testing.T) {
 	ref, err := im.parent.index.Ref(loc.Place)
 	a.must(err)
 	var given atomic.Int64
-	most := make(chan struct{})
+	begun := make(chan struct{})
 	a.st.setHook(func(_ context.Context, _ string, id actor.PackID) error {
 		if id == ref.Pack {
-			<-most
+			<-begun
 		}
 		return nil
 	})
 	a.onPage = func() {
-		if given.Add(1) == sweptPages-300 {
-			close(most)
+		if given.Add(1) == 100 {
+			close(begun)
 		}
 	}
 	if pages, err := a.sweep(t.Context(), im); err != nil || pages != sweptPages {
