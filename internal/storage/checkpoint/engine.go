@@ -90,6 +90,7 @@ type Engine struct {
 	near       func(actor.PackID) bool // near reports whether the store's copy of a pack is as quick as a cached one.
 	log        *slog.Logger
 	processors int          // processors is how many a sweep can use.
+	leastHeavy int          // leastHeavy is leastHeavyPages, except in tests.
 	stored     atomic.Int64 // stored counts for Stats.Stored.
 	copied     atomic.Int64 // copied counts for Stats.Compacted.
 	retrying   retryTurn
@@ -130,6 +131,7 @@ func NewEngine(cfg Config) (*Engine, error) {
 		log:      log,
 
 		largePacks: make(chan struct{}, max(PackMemory(memory)/pack.Size, minLargePacks)),
+		leastHeavy: leastHeavyPages,
 		processors: runtime.GOMAXPROCS(0),
 		keepBuild:  cfg.KeepBuild,
 

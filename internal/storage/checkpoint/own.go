@@ -45,7 +45,7 @@ func (s *Space) OwnSweepAfter() int {
 		return math.MaxInt
 	}
 	after := s.missesForSweep(own)
-	if slices.ContainsFunc(s.tracker.Before().Needs(), func(need workset.Need) bool { return need.Faults >= after }) {
+	if slices.ContainsFunc(s.tracker.Before().Needs(math.MaxInt), func(need workset.Need) bool { return need.Faults >= after }) {
 		return 0
 	}
 	return after

@@ -19,6 +19,8 @@ const (
 	// judged as if it had at least leastPages, and is not swept for fewer than minSweepFaults.
 	leastPages     = 400 << 20 / pageSize
 	minSweepFaults = 128
+	// No period of a guest with fewer than leastHeavyPages is heavy. An ordinary request uses much of such a guest.
+	leastHeavyPages = leastPages / 4
 	// A page of a working set counts for prefetchCost pages of a sweep. It lies apart from the others, and a guest
 	// whose working set is large has many faults beside it. Where the bytes are slow to come, it counts for two.
 	prefetchCost = 4
@@ -52,7 +54,8 @@ func (s *Space) judgeSweep() (after, heavy int, isNear bool) {
 	s.im.mu.RLock()
 	parent := s.im.parent
 	s.im.mu.RUnlock()
-	stored := max(parent.index.Count(s.id), leastPages)
+	count := parent.index.Count(s.id)
+	stored := max(count, leastPages)
 	cost := s.im.engine.sweepCost(stored)
 	slowness := parent.reader.DiskSlowness()
 	isNear = parent.isMostlyNear(parent.index.Packs)
@@ -65,7 +68,7 @@ func (s *Space) judgeSweep() (after, heavy int, isNear bool) {
 	cost = int(float64(cost) * slowness)
 	after = max(cost/3, minSweepFaults)
 	even := 0
-	for _, need := range s.tracker.Before().Needs() {
+	for _, need := range s.tracker.Before().Needs(count) {
 		prefetch := max(prefetchCost/slowness, 2) * float64(need.Pages) / float64(stored)
 		sweeps := prefetch + float64(need.Faults)/float64(cost)
 		if sweeps >= evenSweeps {
@@ -79,6 +82,9 @@ func (s *Space) judgeSweep() (after, heavy int, isNear bool) {
 	}
 	if even >= 3 {
 		heavy = even
+	}
+	if count < s.im.engine.leastHeavy {
+		heavy = 0
 	}
 	return after, heavy, isNear
 }

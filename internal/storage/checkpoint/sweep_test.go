@@ -204,6 +204,7 @@ func TestASweepLeavesAHungDiskAndItsBuffersBehind(t *testing.T) {
 // sweepAfter adds an awake period that uses some pages, and returns SweepAfter for the next.
 func (a *sweptActor) sweepAfter(used []uint32) int {
 	a.processors = sweepProcessors
+	a.leastHeavy = sweptPages
 	im := a.open(alice, a.head)
 	im.Memory.MarkUsed(used)
 	a.head = a.sleep(im)

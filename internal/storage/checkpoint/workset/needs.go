@@ -13,11 +13,12 @@ type Need struct {
 	Faults int
 }
 
-// Needs returns what the last three periods needed, the latest first. A period with none before it is left out.
-func (h History) Needs() (needs []Need) {
+// Needs returns what the last three periods needed, the latest first, in a space that stores so many pages.
+// A period with none before it is left out.
+func (h History) Needs(stored int) (needs []Need) {
 	const periods = 3
 	for range min(h.sweeps, periods) {
-		pages := max(4*h.typical(), 64*mib)
+		pages := min(max(4*h.typical(), 64*mib), stored)
 		needs = append(needs, Need{pages, pages / scanPages})
 	}
 	for range min(h.shorts, maxUnusual) {
