@@ -62,10 +62,10 @@ func benchFirstUseCommand() *cobra.Command {
 				fmt.Fprintf(w, "%s\t%d\t%.0f\t%s\t%.0f\n", l.What, l.Count, l.Median, p99, l.Max)
 			}
 			if len(tools) > 0 {
-				fmt.Fprintln(w, "\tNATIVE MS\tACTOR MS\tRATIO")
+				fmt.Fprintln(w, "\tNATIVE MS\tACTOR MS\tRATIO\tNATIVE CPU MS\tACTOR CPU MS")
 			}
 			for _, r := range tools {
-				fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.1f\n", r.What, r.Native, r.Actor, r.Actor/r.Native)
+				fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\n", r.What, r.Native, r.Actor, r.Actor/r.Native, r.NativeCPU, r.ActorCPU)
 			}
 		}}, err
 	})

@@ -57,6 +57,9 @@ func readCoreTimes() (sum coreTimes) {
 	return sum
 }
 
+// BusySeconds returns for how long the cores on which this process may run have been busy since the machine started, in steps of 10 ms.
+func BusySeconds() float64 { return readCoreTimes().busy }
+
 // machineBetween describes the time between two readings. It returns nil unless the benchmark started the cluster.
 func (t *target) machineBetween(before, after usage, samples []Sample) *Machine {
 	if t.syncs == nil || after.machine.all <= before.machine.all {

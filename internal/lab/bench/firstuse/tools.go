@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/torpor-dev/torpor/internal/lab/bench"
 	"github.com/torpor-dev/torpor/internal/template/rootfs"
 )
 
@@ -17,6 +18,10 @@ type Ratio struct {
 	What   string  `json:"what"`
 	Native float64 `json:"native_ms"`
 	Actor  float64 `json:"actor_ms"`
+	// NativeCPU and ActorCPU are how long the benchmark's cores were busy during a run, on average. That includes the start
+	// of its shell, and whatever else ran there. ActorCPU means something only if the cluster runs on those cores.
+	NativeCPU float64 `json:"native_cpu_ms"`
+	ActorCPU  float64 `json:"actor_cpu_ms"`
 }
 
 // setUp makes a repository of %d files of 1 to 7 KiB, 15 to a folder, and a tar of them.
@@ -32,8 +37,13 @@ for i in range(%d):
 tar cf ../repo.tar .; sleep 2
 git init -q; git add .; git -c user.name=bench -c user.email=bench@localhost -c gc.auto=0 commit -qm all; git status >/dev/null`
 
-// timed prints the microseconds that a command takes, by the clock of where it runs, and then what its check prints.
-const timed = `set -e; cd /tmp; %s; began=${EPOCHREALTIME/./}; (%s) >/tmp/printed; echo $((${EPOCHREALTIME/./} - began)); %s`
+// These three scripts run in turn. The first leaves the folder that it ends in for the others.
+// The second prints the microseconds that its command takes, by the clock of where it runs.
+const (
+	prepared = `set -e; cd /tmp; %s; pwd >/tmp/folder`
+	timed    = `set -e; cd "$(</tmp/folder)"; began=${EPOCHREALTIME/./}; (%s) >/tmp/printed; echo $((${EPOCHREALTIME/./} - began))`
+	checked  = `set -e; cd "$(</tmp/folder)"; %s`
+)
 
 // tool is a command that is compared. It is timed so many times, after its untimed command before.
 type tool struct {
@@ -52,6 +62,11 @@ func tools(files int) []tool {
 		{"rg", "cd repo", "rg -c padding .", lines, fmt.Sprint(files), 7},
 		{"300 process starts", ":", "for i in {1..300}; do /bin/true && echo; done", lines, "300", 3},
 		{"node -e 0", ":", "node -e 0", lines, "0", 15},
+		{"cp -r", "cd $(mktemp -d)", "cp -r ../repo/d0 .", "find . -type f | wc -l", fmt.Sprint(min(files, 1500)), 5},
+		{
+			"python compileall", "cd $(mktemp -d); mkdir src; cp /usr/lib/python3*/asyncio/*.py src", "python3 -m compileall -q src",
+			"echo $(($(ls src/*.py | wc -l) - $(ls src/__pycache__ | wc -l)))", "0", 5,
+		},
 	}
 }
 
@@ -68,18 +83,26 @@ var projectTools = []tool{
 	{"java Hello.java", "cd /work", "java Hello.java", "cat /tmp/printed", "hello", 3},
 }
 
-// time runs the tool once, checks it, and returns its milliseconds.
-func (t tool) time(run func(script string) (string, error)) (float64, error) {
-	out, err := run(fmt.Sprintf(timed, t.before, t.command, t.check))
-	if err != nil {
-		return 0, err
+// time runs the tool once, and checks it. It returns its milliseconds, and those for which this process's cores were busy.
+func (t tool) time(run func(script string) (string, error)) (ms, cpu float64, err error) {
+	if _, err := run(fmt.Sprintf(prepared, t.before)); err != nil {
+		return 0, 0, err
 	}
-	took, got, _ := strings.Cut(out, "\n")
+	busy := bench.BusySeconds()
+	took, err := run(fmt.Sprintf(timed, t.command))
+	if err != nil {
+		return 0, 0, err
+	}
+	cpu = 1000 * (bench.BusySeconds() - busy)
+	got, err := run(fmt.Sprintf(checked, t.check))
+	if err != nil {
+		return 0, 0, err
+	}
 	if got != t.want {
-		return 0, fmt.Errorf("after %s, `%s` printed %q, want %q", t.what, t.check, got, t.want)
+		return 0, 0, fmt.Errorf("after %s, `%s` printed %q, want %q", t.what, t.check, got, t.want)
 	}
 	micros, err := strconv.ParseFloat(took, 64)
-	return micros / 1000, err
+	return micros / 1000, cpu, err
 }
 
 // Tools runs each tool in turn in an actor and natively: in a chroot of the same files on this machine, which takes root.
@@ -115,16 +138,18 @@ func (b Bench) Tools(ctx context.Context) (ratios []Ratio, err error) {
 	for _, tool := range all {
 		b.Say("Timing " + tool.what)
 		var ms [2][]float64
+		var cpu [2]float64
 		for i := range 2 * tool.times {
-			took, err := tool.time(sides[i%2])
+			took, busy, err := tool.time(sides[i%2])
 			if err != nil {
 				return nil, err
 			}
 			ms[i%2] = append(ms[i%2], took)
+			cpu[i%2] += busy / float64(tool.times)
 		}
 		slices.Sort(ms[0])
 		slices.Sort(ms[1])
-		ratios = append(ratios, Ratio{tool.what, ms[0][tool.times/2], ms[1][tool.times/2]})
+		ratios = append(ratios, Ratio{tool.what, ms[0][tool.times/2], ms[1][tool.times/2], cpu[0], cpu[1]})
 	}
 	return ratios, nil
 }
