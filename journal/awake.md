@@ -1,6 +1,6 @@
 # Tools in an actor that is awake
 
-2027-01-05. Status: in use.
+2027-01-05. Status: in use only before Linux 6.11. [A direct handoff](direct-handoff.md) has replaced the polling elsewhere.
 
 Short tools spent most of their time waiting for threads to wake, in the handoff between the guest's host process (the *stub*) and the sentry.
 Three patches take `gcc` to 0.65 of its time, and `git status` and `rg` on a project's sources to 0.54 and 0.60.
