@@ -31,6 +31,15 @@ An actor has 400 MiB of memory, and 1 GiB in 20,000 files. All of it is random.
 | **it reads its files** | **39.9** | **51.2** | **15.0, 4.6** |
 | the same again, cached | 4.3 | 5.0 | 6.4, 3.0 |
 
+Last, at a load of 110, one node ran fb5f72e0 once and then today's code twice. **The first pause and the reading of memory show no gain there, and may be slower.**
+
+| | fb5f72e0 | now |
+|---|---|---|
+| the first pause | 9.8 | 12.6, 8.6 |
+| it reads its memory, at its first wake | 1.6 | 2.4, 2.4 |
+| it reads its files, and again | 28.0, and 2.2 | 3.2, and 2.4; 3.3, and 2.3 |
+| it reads its files at random, after another pause | not run | 6.1, 4.1 |
+
 A workload had been reported to take 250 to 282 s to make three such actors and read them back, and 192 to 196 s at f4491082.
 **We did not find that regression.** The two commits make the same reads and fetch the same bytes, and their runs differ by less than the machine's noise.
 Cold files were half to two thirds of the whole in both, and they are 20,000 trips that each wake five threads, so their time follows the host's load.
