@@ -82,12 +82,15 @@ Each run has 12 restarts of a machine, and kills a whole machine halfway and aft
 |---|---|---|---|---|---|
 | 497 s, with the canary on each machine that stops | 2,375 | 41 ms | 1.74 s | 9.5 s | 6.9 s |
 | 274 s, as the test is now | 1,221 | 39 ms | 1.12 s | 1.95 s | 9.1 s |
+| 301 s, the same, beside a second cluster and other tests on its three cores | 1,223 | 83 ms | 2.36 s | 8.7 s | 9.5 s |
 
 The load has requests that sleep on purpose, and those of about 1.8 s waited at their actors. The one of 9.1 s waited behind a move that the load had asked for, between two live nodes, and which ended as its own wait of 10 s ran out.
 Other saves took 0.2 s meanwhile, and another move took as long with no kill. The likely cause, which I did not prove, is the guest's open connection to the witness: a move waits for an outbound call.
 
 In the second run I read every refusal and interruption. One was a request at a killed node. Six were moves to a node that was draining. The others were the load's own: waits of about 200 ms, deleted actors, and guests that were told to exit.
 A client that dials a stopped node's port is refused, as in any restart.
+
+With a second build that writes its own format at once, the test fails at its look into the store and the folders.
 
 The checker's rule for orderly restarts now excuses a request that was in progress at a node's kill. No other scenario has both.
 
