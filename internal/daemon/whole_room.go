@@ -16,7 +16,7 @@ type wholeRoom struct {
 	processors cgroup.BusyMeter
 }
 
-// has reports whether every worker could run a guest with so many bytes of its own, and half as many again for its tools.
+// has reports whether each worker has RAM for two guests with so many bytes of their own: one that runs, and one that is being saved.
 func (r *wholeRoom) has(bytes int64) bool {
-	return sandboxMemory+bytes*3/2 <= r.perWorker.Load() && !r.processors.IsBusy()
+	return 2*(sandboxMemory+bytes) <= r.perWorker.Load() && !r.processors.IsBusy()
 }
