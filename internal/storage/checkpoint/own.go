@@ -16,6 +16,8 @@ import (
 const (
 	// A space is small if it has at most smallSpace pages that are not the template's.
 	smallSpace = 64 << 20 / pageSize
+	// Memory is swept only up to smallMemory pages. At 43 MiB that gained nothing, and fetched twice what a request used.
+	smallMemory = 32 << 20 / pageSize
 	// A sweep of up to tinySpace pages costs about as much as the misses that it spares.
 	tinySpace = 8 << 20 / pageSize
 	// A wake that repeats the last may still have some faults and misses, where the prediction has gaps. These are more than that.
@@ -41,7 +43,8 @@ func (s *Space) MarkSwept(pages []uint32) {
 func (s *Space) OwnSweepAfter() int {
 	stored := s.im.newest()
 	own := stored.countOwn(s.id, smallSpace)
-	if own == 0 || own > smallSpace || !s.hasRoomToSweep(stored, own) {
+	tooLarge := own > smallSpace || s.id == index.Memory && own > smallMemory
+	if own == 0 || tooLarge || !s.hasRoomToSweep(stored, own) {
 		return math.MaxInt
 	}
 	after := s.missesForSweep(own)
