@@ -1,6 +1,6 @@
 # Loading memory from packs in bulk
 
-2027-01-05. Status: in use.
+2027-01-05. Status: replaced by [sweeps](sweeps.md).
 
 Loading a guest's memory in bulk (a *stream*) stayed near 0.8 GB/s. One goroutine decoded all that one read of the store brought, so a batch kept only four processors busy.
 It now runs 2.5 times as fast on the same busy machine. Its CPU time fell only a little, from 3.2 to 3.1 ms for each MiB.
