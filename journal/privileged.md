@@ -35,8 +35,23 @@ It had seven lines, gave every guest the capabilities, and ran Compose with Redi
 | An inner stack's connections all survive a restore, since none used to lead out. A container that waited for an outside answer would wait for ever. | A save marks those that the first stack masquerades, and the restore resets them. |
 | `docker run --privileged` and `--cap-add` failed with "unable to apply caps". Libraries of test containers start their reaper so. | The sets are filled, and the same mark keeps all but three capabilities from counting. To give them all would have let a guest raise its hard limits. |
 
+## What it costs
+
+An unprivileged guest, on the same commit with and without the two patches, in turn, on 2 cores of a busy machine. Its capabilities were the same.
+
+| | without | with |
+|---|---|---|
+| `stat`, in µs | 9.5, 6.7, 7.0 | 8.3, 6.8, 7.5 |
+| a run of `/bin/true`, in ms | 2.6, 2.2, 1.8 | 2.4, 2.0, 2.3 |
+| a wake from the store, the median of 15, in ms | 30, 30, 26 | 53, 30, 27 |
+
+The one slow median was not explained. The example's actor, with Docker, PostgreSQL and the app, answered 1.0 s after a pause that dropped every cache, and its fork after 1.5 s. Each is one run.
+Its root file system has 500 MiB, and takes about a minute to make.
+
 ## Wrong guesses
 
+- We expected the attacks to pass as they were. One took any raw socket for a fault. A privileged guest now sends on one, and nothing may get out.
+- Another waited for ever for the store to shrink, with or without the privilege. The store keeps each sandbox build in `bin/`, and ours had several.
 - Our first mask went by the capability alone. That also hit the sentry's own credentials, in every guest.
 - Docker warns that it cannot set `trusted.overlay.opaque`, so we expected images with deleted folders to break. An image with such a layer loaded and showed the right files.
 - The example first had `dockerd` as its command, and the app's port as its template's. The template's check waits for that port, and Docker's proxy opens it before the app listens. So a script starts it all, and waits.
