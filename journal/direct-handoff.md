@@ -129,3 +129,8 @@ One pair of short runs of `packed --varied` had 30 requests each, and showed not
 - **A new stub** takes about 22 round trips of `ptrace` and two seccomp filters. A wake that starts a tool makes about six, and a spare sandbox has made only one.
 - **A task that wakes another** takes 17 µs, against 5 on the host, since Go must wake a thread to take it.
 - A guest's own code is over half of `vitest`'s samples, and the rest is flat. We did not try a profile-guided build, EROFS, or showing a guest fewer processors.
+
+## What was checked
+
+Fourteen jobs of `make suites` slept 57 times and lost nothing: eight of CPython's modules for forks, threads, `mmap` and waiting, and six of stress-ng's stressors.
+One test of `test_epoll` failed with no sleeps, on busy cores, and we did not keep its name. The module then passed once with each sentry. Its `test_control_and_wait` [has failed so before](suites.md).
