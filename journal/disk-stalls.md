@@ -57,6 +57,8 @@ These are three runs of the benchmark, in turn. The cap was a cgroup's, which wo
 
 A disk that takes 10 ms over any write would get only 300 MB/s from a process. We have not measured one.
 
+We have not measured a whole cluster with and without this, nor a storm on a saturated store.
+
 ## Wrong guesses
 
 - We suspected unlinks, since this file system discards blocks as it frees them. They add under 1 ms.

@@ -6,8 +6,9 @@ A small actor's wake made 55 to 130 reads in a row, of places that no history pr
 The node now sweeps all that such an actor has of its own, after a few misses, and then from the start of its next three wakes.
 In one run of `thrash`, the worst of those wakes took 191 ms against 391, and the worst first wake 246 against 515. It costs 40 to 70 ms of CPU time and up to 40 MiB, so a node that is short of either does without.
 
-    sudo bin/torpor bench thrash --nodes 1 --workers 2 --per-worker 12 --scale 0.05 --loads 0.7 --duration 40s -- --node-memory 600MiB
+    sudo bin/torpor bench thrash --nodes 1 --workers 2 --per-worker 12 --scale 0.05 --loads 0.7 --duration 40s -- --node-memory 1GiB
 
+Our runs of that command had 600 MiB, with which the final rule sweeps nothing: see [where it lost](#where-it-lost).
 The build that logged timelines, and switched each rule by actor or by wake, is not in the repository.
 All figures are from four cores of a virtual machine, whose disk seven other jobs used. Times are in ms. Unless a table says otherwise, there was one node with a store in a folder.
 
@@ -39,7 +40,8 @@ A request that meets a cut also waits for that, which took 34 on average and 146
 
 ## The rule
 
-A space is small if it has at most 64 MiB that is not its template's. So the template's size does not matter, as it does for the sweep of all memory.
+A disk is small if it has at most 64 MiB that is not its template's, and memory if it has at most 32. At 64, memory made a wake of `TestCostFollowsUse` fetch more than twice what it used.
+So the template's size does not matter, as it does for [the sweep of all memory](sweeps.md).
 
 - Memory is swept after 16 faults, or after half the faults that the sweep costs if that is more.
 - Files are swept after 6 misses, or after one for each 3 MiB if that is more. This replaces [the bulk read of 8 MiB](quicker-wakes.md).
@@ -79,8 +81,11 @@ Two smaller changes came with it.
 ## Where it lost
 
 **With little RAM it made the tail worse.** In `packed --varied` with four workers and 691 MiB, later wakes queued for 694 on average with sweeps, and 68 without. The p99s were 3,620 and 2,333.
-The first of those runs also lost 6% of its processors to the host, so the gap is overstated. Still, a node now sweeps only if each worker's share of RAM holds 32 MiB and one and a half times the actor's own bytes.
-**So the stock `packed` sweeps nothing.**
+The first of those runs also lost 6% of its processors to the host, so the gap is overstated. We then asked that each worker's share of RAM hold 32 MiB and one and a half times the actor's own bytes.
+
+That was too little. With two workers and 600 MiB, workers waited for saves for a tenth of their time in three first laps of `thrash` in which all actors could be swept, and in none of four others.
+Two of the three had a stall of the disk or of the processors, so this is a hint and no proof. A share must now hold two guests, each with 32 MiB beside its own bytes. We have not measured that rule.
+**So the stock `packed` and `thrash` sweep nothing.**
 
 Above 8 MiB a sweep also needs the packs on this machine, a disk that is not slow, and processors that are idle for a third of the time. A storm on a full link would otherwise fetch four times its bytes.
 
@@ -91,6 +96,18 @@ Above 8 MiB a sweep also needs the packs on this machine, a disk that is not slo
 | To sweep files only after six misses, at every wake | No gain for a request of 31 files, which has ended by then. For 150 files, a rule like it gave 110 against 151 |
 | To begin the files' sweep after the restore, and not after the mount | 113 against 104, and 115 against 107 |
 | To let the template's mount read 512 KiB or 2 MiB around a fault, in place of 128 KiB | A first start of Node took 580 and 513, against 682. We left it, since it would fill RAM that small nodes lack |
+
+## Against the old code
+
+These ran in turn, with the command above for 30 s and 600 MiB. The new code, 99ac4159, has the looser rule for RAM, and all that day's changes to scheduling and to system calls.
+Every run met stalls, and the old code lost more of its processors to the host. At 70% it was saturated, so its times are those of a queue.
+
+| code | first lap: p50, worst | at 70%: p50, worst of 85 | slowest sync | steal |
+|---|---|---|---|---|
+| fb5f72e0 | 1,073, 1,930 | 3,268, 7,535 | 148 | 4 to 8% |
+| 99ac4159 | 374, 2,175 | 173, 824 | 306 | 0% |
+| fb5f72e0 | 1,417, 3,393 | 2,918, 6,693 | 163 | 2 to 3% |
+| 99ac4159 | 772, 1,495 | 264, 532 | 99 | 0 to 4% |
 
 ## What stands in the way
 
