@@ -6,7 +6,7 @@ An idle coding agent in an E2B sandbox always has a near timer, so it never slep
 A sandbox that shows no sign of work is now in a lull. It is saved once in ten minutes, and after a minute its timers get one turn a second.
 An idle Claude Code now stores a tenth as much, and its guest takes half the processor time. It misses the target of 100 MB a day, because it does real work every five minutes.
 
-    torpor bench idle --short --sandboxes 60
+    torpor bench idle --short --sandboxes 100
     make test TESTS=./test/idle
 
 ## The floor
@@ -32,6 +32,23 @@ The first prompt after the long lull took 486 ms, with 200 of the test's own. It
 - **Claude Code changes no file for minutes.** It has a spell of work at five minutes and at ten. Each costs one or two saves, and a minute without batches. One save of 3.1 MB is 72% of the run's bytes.
 - **Codex writes to its SQLite log once a minute,** so it never has a quiet minute. It polls little, so it needs no batches. It was saved twice for each such write, and the second save only cleared the record's mark.
   A cut now keeps that mark only if the last work was within 2 s. We did not measure Codex after that.
+
+## Programs that poll
+
+Each looks for a file ten times a second. These are single runs of `torpor bench idle` on one node and three cores. Before, 200 took 3.9 cores on another machine.
+
+| sandboxes | cores, for the whole cluster | turns a second, each | saves a minute, each | the next request, p50 and worst, ms |
+|---|---|---|---|---|
+| 60 | 0.23 | 1.0 | 0 | 6.5, 86 |
+| 100 | 0.32 | 1.0 | 0 | 3.4, 10 |
+| 200, in two runs | 2.15; 2.06 | 5.7; 5.9 | 1.0; 2.1 | 28, 354; 21, 257 |
+
+An empty node takes 0.047, so each of the 100 costs 0.0027 of a core, and the target is 0.002. The sentry has two fifths of that. The benchmark's own figure for each is far too low,
+because it measures the empty cluster in its first 10 s, and got 0.21 to 0.31.
+
+**With 200 the lulls hardly begin.** This machine's `pid_max` of 32,768 lets a node keep 128 such sandboxes awake. The others give way, and each is woken after 30 s and pushes another out.
+That wake is a new incarnation, so it begins with a minute of exact timers. Worse, the one that it pushes out is now one in a lull, which was the cheapest to keep.
+Two things would mend it, and neither is built: to carry a lull through such a sleep, and to count a guest's real threads in place of 128.
 
 ## The design
 

@@ -3,7 +3,7 @@
 2027-01-10. Status: in use.
 
 A small cycle from packs cost 536 ms of processor time on four nodes, and the target is 250. This entry follows the part that is not the guest's: the registry, the catalog, the collector, the scrubber, the store servers and Go's runtime.
-It has no hot function. It is about 100 messages of 0.5 to 3 ms each, and the two cuts made here remove about a sixth of those.
+It has no hot function. It is about 100 messages of 0.5 to 3 ms each, and the two cuts made here should remove about a sixth of those. No run has shown that.
 The larger find came from 125 real servers: a node's heap had a third of its intended room for garbage, so Go's collector took 31% of the node's time.
 
     torpor bench saves --nodes 4 --workers 2 --per-worker 2 --rate 0.375 --tiers disk --duration 24s
@@ -43,6 +43,16 @@ Across the nodes and members, Go's scheduler and monitor thread take 27 of that,
   It does not rest after a deletion or a crash, whose garbage goes in several steps, or with 64 notes or more. The cost is that a commit's garbage lives up to 4 s longer.
 - **The scrub of objects backs off,** from 30 s to 10 minutes, until the node meets damage. It read every copy of every segment, though most are pruned within minutes.
   The scrub of packs does not back off. It is what deletes the packs that the collector has missed, and the check of the promises allows two minutes for that.
+
+**We could not measure a gain from either.** Both were counted from the calls, and the back-off needs minutes. The command above gives a cycle's time beyond the idle cluster's, in one run each:
+
+| program | ms for a cycle | the idle cluster, cores | together, at four cycles a second |
+|---|---|---|---|
+| Before the day's work | 217 | 0.32 | 297 |
+| With lulls, and other work on wakes | 224, while the host took 2% | 0.23 | 282 |
+| With these two cuts, and more work on wakes | 239, while the host took 3% | 0.35 | 327 |
+
+The differences are within the noise, and **the target of 250 is missed.** The figure of 536 came from another driver on eight cores, with guests that were parked and then closed, so it is no baseline for these.
 
 **One thread for each process lost.** With `GOMAXPROCS=1` the nodes took 69 ms and the members 53, against 80 to 89 and 58 to 67 in three other runs. That is a sixth, and no node can carry a storm on one thread. [An earlier trial](small-requests.md) found the same.
 
