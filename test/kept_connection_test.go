@@ -44,7 +44,8 @@ func (k *keeper) awaitSharing(path string) {
 
 func TestAConnectionIsKeptOnlyIfTheTemplateAsks(t *testing.T) {
 	t.Parallel()
-	if k := newKeeper(t, false); k.post("/") == k.post("/") {
+	plain := newKeeper(t, false)
+	if first := plain.post("/"); plain.post("/") == first {
 		t.Error("two requests have shared a connection")
 	}
 	k := newKeeper(t, true)
