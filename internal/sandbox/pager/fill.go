@@ -28,11 +28,20 @@ func (p *Pager) Fill(ctx context.Context) error {
 		lists := recaller.Recent()
 		first = lists[:len(lists)-1]
 	}
-	err := p.fill(ctx, first)
-	if err == nil {
-		p.unwatchIfWhole()
+	// A guest waits for a sweep, so that takes over the pages which this has yet to load.
+	for {
+		round, overtake := context.WithCancel(ctx)
+		p.sweep.giveWay(round, overtake)
+		err := p.fill(round, first)
+		wasOvertaken := round.Err() != nil && ctx.Err() == nil
+		overtake()
+		if err == nil {
+			p.unwatchIfWhole()
+		}
+		if err == nil || !wasOvertaken {
+			return err
+		}
 	}
-	return err
 }
 
 // fill loads some sorted lists of pages, and then all the others that only Memory has.

@@ -35,6 +35,9 @@ type sweepState struct {
 	scans  int    // scans counts those of several pages, up to freeScans.
 	next   int    // next is the count at which a sweep is next considered.
 	stop   func() // stop is set once a sweep has begun. It does not wait for the sweep to end.
+
+	loading  chan struct{} // loading is closed once the latest sweep has stopped loading.
+	overtake func()        // overtake calls off the latest Fill's streams.
 }
 
 // isDue reports whether there have been enough faults for a sweep. It calls sweepAfter only now and then.
@@ -78,14 +81,34 @@ func (p *Pager) considerSweep(pages int) bool {
 	p.sweeps.Add(1)
 	ctx, cancel := context.WithCancel(iopriority.With(p.ctx, iopriority.Prefetch))
 	s.stop = cancel
+	loading := make(chan struct{})
+	s.loading = loading
+	if s.overtake != nil {
+		s.overtake()
+	}
 	go func() {
 		err := p.fill(ctx, nil) // A fault will meet the error again.
+		close(loading)
 		release()
 		if err == nil {
 			p.unwatchAfterSweep(ctx)
 		}
 	}()
 	return true
+}
+
+// giveWay waits for any sweep in progress, or for the end of ctx. The next sweep calls overtake as it begins.
+func (s *sweepState) giveWay(ctx context.Context, overtake func()) {
+	s.mu.Lock()
+	loading := s.loading
+	s.overtake = overtake
+	s.mu.Unlock()
+	if loading != nil {
+		select {
+		case <-loading:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (p *Pager) isLight() bool {

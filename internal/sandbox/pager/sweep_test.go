@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
 
 // sweepAfter makes a Memory a Sweeper.
@@ -150,4 +152,31 @@ func TestFaultsPassASweepAndASaveEndsIt(t *testing.T) {
 	s.faultTimes(0, 10)
 	s.mustSave()
 	<-endless.left
+}
+
+// starvedFill holds each load of background priority until it is called off.
+type starvedFill struct {
+	*ram
+	entered chan struct{}
+}
+
+func (m starvedFill) Load(ctx context.Context, pages []uint32, fn func(uint32, []byte) error) error {
+	if iopriority.Of(ctx) != iopriority.Background {
+		return m.ram.Load(ctx, pages, fn)
+	}
+	close(m.entered)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestASweepDoesNotWaitBehindABackgroundFill(t *testing.T) {
+	memory, pageMap := unpredicted(t, 250)
+	starved := starvedFill{memory, make(chan struct{})}
+	s := newSentry(t, sweepAfter{starved, 2}, pageMap)
+	filled := make(chan error, 1)
+	go func() { filled <- s.Fill(iopriority.With(t.Context(), iopriority.Background)) }()
+	<-starved.entered
+	s.faultTimes(0, 2)
+	s.awaitWhole()
+	check(t, <-filled)
 }
