@@ -54,6 +54,7 @@ func (p *Pager) Unload(ctx context.Context, ask func() error) error {
 // whileSentryWaits runs work inside the opLower that ask makes the sentry send.
 func (p *Pager) whileSentryWaits(ask func() error, work func() (took bool, err error)) error {
 	p.stopStream()
+	p.isResting.Store(true)
 	p.endSweep()
 	done := make(chan error, 1)
 	p.pendingLower <- func() (took bool) {

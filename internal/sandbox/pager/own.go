@@ -28,7 +28,7 @@ func (p *Pager) considerOwnSweep(faults int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.faults += faults
-	if !ok || s.stop != nil || !s.isDue(sweeper.OwnSweepAfter) {
+	if !ok || p.isResting.Load() || s.stop != nil || !s.isDue(sweeper.OwnSweepAfter) {
 		return
 	}
 	ctx, cancel := context.WithCancel(iopriority.With(p.ctx, iopriority.Prefetch))

@@ -110,6 +110,8 @@ type Pager struct {
 	restored    int64           // restored is the bytes of memory in the checkpoint.
 
 	keepsPages atomic.Bool // keepsPages is set by KeepPages.
+	// isResting is set from the start of a lowering until Wake. Only the sentry faults then, and that begins no sweep.
+	isResting atomic.Bool
 
 	faultSlots chan struct{} // faultSlots has a token for each goroutine that is serving the guest's faults.
 	spacesMu   sync.Mutex

@@ -33,6 +33,7 @@ func threadsFor(ctx context.Context, most int) int {
 
 // Wake comes before a frozen guest runs. If the guest has been lowered, it starts to bring pages back. It does not wait for them.
 func (p *Pager) Wake() {
+	p.isResting.Store(false)
 	p.mu.Lock()
 	wasLowered := p.predictor.asleep
 	p.predictor.asleep = false

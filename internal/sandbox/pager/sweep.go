@@ -62,6 +62,9 @@ func (p *Pager) considerSweep(pages int) bool {
 	s := &p.sweep
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if p.isResting.Load() {
+		return false
+	}
 	if pages > 1 && s.scans < freeScans && p.isLight() {
 		s.scans++
 	} else if pages > 0 {

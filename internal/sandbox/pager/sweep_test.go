@@ -180,3 +180,20 @@ func TestASweepDoesNotWaitBehindABackgroundFill(t *testing.T) {
 	s.awaitWhole()
 	check(t, <-filled)
 }
+
+// The sentry needs a page or two to finish a lowering.
+func TestAFaultOfALoweredGuestBeginsNoSweep(t *testing.T) {
+	memory, pageMap := unpredicted(t, 250)
+	s := newSentry(t, sweepAfter{memory, 0}, pageMap)
+	s.awaitWhole()
+	s.mustSave()
+	for s.absent.Load() == 0 { // The pages stay until the sweep has ended.
+		check(t, s.Unload(t.Context(), func() error { s.call(opLower, 0, 0); return nil }))
+	}
+	s.faultTimes(0, 2)
+	if sweeps := s.Stats().Sweeps; sweeps != 1 {
+		t.Fatalf("there have been %d sweeps, and one wake", sweeps)
+	}
+	s.Wake()
+	s.awaitWhole()
+}
