@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
@@ -55,6 +56,16 @@ const sweptPages = 3 * sweepPages
 
 func newSweptActor(t *testing.T) *sweptActor {
 	t.Parallel()
+	return makeSweptActor(t)
+}
+
+// onFakeTime runs a test that needs some stretch to come within the sweep's timeout, however loaded the machine is.
+func onFakeTime(t *testing.T, test func(*testing.T, *sweptActor)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, makeSweptActor(t)) })
+}
+
+func makeSweptActor(t *testing.T) *sweptActor {
 	rng := newRand(1)
 	a := &sweptActor{rig: newRig(t, 0, 0), memory: append(noise(rng, sweptPages/2), prose(rng, sweptPages/2)...)}
 	a.direct = a.makeLocal()
@@ -100,8 +111,9 @@ func (a *sweptActor) expectWholeSweep() {
 	}
 }
 
-func TestASweepReadsLongStretchesAndAppliesPatches(t *testing.T) {
-	a := newSweptActor(t)
+func TestASweepReadsLongStretchesAndAppliesPatches(t *testing.T) { onFakeTime(t, testLongStretches) }
+
+func testLongStretches(t *testing.T, a *sweptActor) {
 	var long atomic.Bool
 	a.direct.spoil = func(data []byte) error {
 		long.CompareAndSwap(false, len(data) > 256<<10)
@@ -113,9 +125,10 @@ func TestASweepReadsLongStretchesAndAppliesPatches(t *testing.T) {
 	}
 }
 
+func TestASweepDoesNotWaitForPatches(t *testing.T) { onFakeTime(t, testLatePatches) }
+
 // The last save's pack, which has the patches, is read only once the sweep has given some pages.
-func TestASweepDoesNotWaitForPatches(t *testing.T) {
-	a := newSweptActor(t)
+func testLatePatches(t *testing.T, a *sweptActor) {
 	im := a.open(alice, a.head)
 	<-im.prefetched
 	patched := storedPages(im.parent.index.Branches[index.Patches])
@@ -265,7 +278,7 @@ func TestNoSweepBeginsOnAFullLink(t *testing.T) {
 		a.cfg.Local = nil
 		a.cfg.LinkHasRoom = func() bool { return room }
 		a.restart()
-		if after := a.sweepAfter([]uint32{1}); (after < math.MaxInt) != room {
+		if after := a.sweepAfter([]uint32{1}); (after < math.MaxInt) != room || after < farCost*minSweepFaults {
 			t.Errorf("the link's room is %v, and a sweep begins after %d faults", room, after)
 		}
 	}
