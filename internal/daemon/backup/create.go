@@ -188,6 +188,9 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 		if found == nil {
 			return cmp.Or(err, catalog.ErrNone)
 		}
+		if err := d.markFormat(ctx, from.Registry); err != nil {
+			return err
+		}
 		s.Name = nameOf(number)
 		s.Cluster = found.Cluster
 		s.Generation, s.Revision = found.Generation, found.Revision
@@ -195,6 +198,14 @@ func (d Destination) putKeys(ctx context.Context, from Source, s *Summary) error
 			return err
 		}
 	}
+}
+
+// markFormat records the cluster's format again, since an upgrade may have been finished after the backup began.
+func (d Destination) markFormat(ctx context.Context, reg *registry.Registry) error {
+	if err := reg.CheckFormat(ctx); err != nil {
+		return err
+	}
+	return store.MarkFormat(ctx, d.Store)
 }
 
 // A bid's number is that of a backup, followed by bidBits random ones.
