@@ -19,7 +19,9 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer/peerpb"
+	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
 
 // describeProtocol lists the calls, the fields of every message, and the numbers of this package's constants.
@@ -47,6 +49,8 @@ func describeProtocol() (lines []string) {
 		}
 	}
 	return append(lines,
+		// The messages do not show an array's length, and a node refuses any other than its own.
+		fmt.Sprint("lengths of UID, Root.Sum and Histograms ", len(actor.UID{}), len(actor.Root{}.Sum), len(overview.Histograms{})),
 		fmt.Sprintf("constants of Kind %d", []Kind{Call, Pause, Resume, Fork, Reboot, Limit, Reserve}),
 		fmt.Sprintf("constants of Stage %d", []Stage{Queued, Delivered, Begun, Flowing, HalfClosed}),
 		fmt.Sprintf("constants of Reason %d", []Reason{Stale, Busy, Swamped, Failed, NoBuild, Retired, Damaged}),
