@@ -38,11 +38,7 @@ func (x *exchange) keepAnswer(h http.Header, out *bodyBuffer) {
 	for name, values := range out.trailer {
 		h[trailerPrefix+name] = values
 	}
-	k := keptAnswer{seq: x.entry.Seq, status: out.status, header: h, body: out.kept}
-	x.inc.keep(x.instance.Ledger(), k)
-	if x.durable {
-		x.inc.provisional = append(x.inc.provisional, k)
-	}
+	x.inc.keepNew(x.instance.Ledger(), keptAnswer{seq: x.entry.Seq, status: out.status, header: h, body: out.kept}, x.durable)
 }
 
 // takeEndEpoch removes headerEndEpoch from a kept answer's header, and returns its value, or zero if there is none.

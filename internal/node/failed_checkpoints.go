@@ -21,6 +21,7 @@ type keptAnswer struct {
 	status int
 	header http.Header
 	body   []byte
+	nth    int // nth is its place among the answers that the incarnation has kept.
 }
 
 // nameCheckpoint makes h name the checkpoint that has taken the place of the one that it names, if that has failed.
@@ -39,6 +40,18 @@ func (inc *incarnation) nameCheckpoint(h http.Header) {
 func (inc *incarnation) keep(ledger Ledger, k keptAnswer) {
 	inc.nameCheckpoint(k.header)
 	ledger.Keep(k.seq, encodeAnswer(k.status, k.header, k.body))
+}
+
+// keepNew is keep for an answer that has just ended.
+// One that it pushes out of the ledger is never renamed, since that would bring it back in the place of a newer one.
+func (inc *incarnation) keepNew(ledger Ledger, k keptAnswer, durable bool) {
+	inc.keep(ledger, k)
+	inc.answersKept++
+	k.nth = inc.answersKept
+	inc.provisional = slices.DeleteFunc(inc.provisional, func(old keptAnswer) bool { return k.nth-old.nth >= actor.KeptAnswers })
+	if durable {
+		inc.provisional = append(inc.provisional, k)
+	}
 }
 
 // renameKeptAnswers comes just before a cut, when the last save has ended one way or the other. The caller holds cutMu.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// Kept is how many answers a checkpoint holds.
-	Kept = 64
+	Kept = actor.KeptAnswers
 	// AnswerPages is how many pages each answer has room for.
 	AnswerPages = 40
 	// MaxAnswer is the size of the longest answer, in bytes.
