@@ -18,6 +18,9 @@ It also left the answer unmended if its client had gone, or if its body ended af
 Now the incarnation remembers which of its checkpoints have failed, and renames the kept answers just before the next cut. So no complete checkpoint holds an answer that names a failed one. The first answer and its repeats take the number from the same list.
 To name the repeat's own result was weighed: a later repeat would then differ from the first answer.
 
+A renamed answer that the ledger had dropped meanwhile came back as the newest, and pushed out one of the last 64. The first fix did that too.
+Such an answer is now forgotten: see `TestOnlyAnAnswerThatIsStillHeldIsRenamed` in `internal/node`.
+
 ## Test
 
     go test ./internal/router -run 'TestARepeatNamesNoCheckpointThatHasFailed|TestARepeatAfterACrashNamesNoCheckpointThatHasFailed'
