@@ -82,7 +82,7 @@ func (a *localActor) followLoading() {
 	a.noteLoaded()
 }
 
-// addLoadingLocked adds to a report for the scheduler whether the actor is loading, or would be if it woke.
+// addLoadingLocked adds to a report for the scheduler whether the actor is loading or booting, or would be if it woke.
 func (a *localActor) addLoadingLocked(s *schedule.State) {
 	if l := a.watched; l != nil && (s.Idle || !a.running()) {
 		l.cut.Store(true)
@@ -91,4 +91,8 @@ func (a *localActor) addLoadingLocked(s *schedule.State) {
 		}
 	}
 	s.Loading = a.wakesFromOwnPacksLocked() || a.watched != nil && a.memory.ownPacks
+	s.Booting = a.instance != nil && a.booting
+	if head := a.mailbox.Head(); a.instance == nil && head != nil {
+		s.Booting = head.Value.Record.Head.Build == ""
+	}
 }

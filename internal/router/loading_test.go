@@ -80,3 +80,43 @@ func TestAGuestThatHasLoadedIsStoppedEvenWhileItsWakeWaitsForTheRegistry(t *test
 	close(g.proceed)
 	g.want(<-answer, "1 2", peer.HeaderWokeFrom, "remote")
 }
+
+// heldBoot keeps the actor "boot" from starting until a channel is closed.
+type heldBoot struct {
+	node.Runtime
+	until <-chan struct{}
+}
+
+func (rt heldBoot) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
+	if rec.ID == "boot" {
+		<-rt.until
+	}
+	return rt.Runtime.Start(ctx, rec, t, gate)
+}
+
+func TestARequestThatCanGetNoWorkerIsRefusedWithItsIdUnspent(t *testing.T) {
+	t.Parallel()
+	booted := make(chan struct{})
+	g := newRig(t, 1, 1, roomy, func(c *node.Config) { c.Runtime = heldBoot{c.Runtime, booted} })
+	sleeper := g.create("sleeper")
+	g.want(g.do(0, call(sleeper, "1", "/")), "1")
+	drop := pause(sleeper)
+	drop.Drop = &peer.Drop{Disk: true}
+	g.want(g.do(0, drop), "")
+	boot := g.start(0, call(g.create("boot"), "1", "/"))
+	g.await(func() bool { return slices.Equal(g.load().Running, []actor.UID{g.record("boot").UID}) })
+
+	hurried := call(sleeper, "2", "/")
+	hurried.Wait = 500 * time.Millisecond
+	answer := g.start(0, hurried)
+	select {
+	case res := <-answer:
+		close(booted)
+		g.wantError(res, actor.NotDelivered)
+	case <-time.After(20 * time.Second):
+		close(booted)
+		t.Fatal("the request was neither answered nor refused")
+	}
+	g.want(<-boot, "1")
+	g.want(g.do(0, call(sleeper, "2", "/")), "1 2", peer.HeaderReplayed, "")
+}

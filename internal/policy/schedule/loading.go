@@ -45,9 +45,10 @@ func (t *Table[K]) stageRoom(c *tally[K], e *entry[K]) int {
 func (c *tally[K]) hasIdleWorker() bool { return len(c.idle) > c.contenders+len(c.loaders) }
 
 // mayEnterStage reports whether a waiter that has RAM and no worker should begin to load.
+// It does not if boots have every worker, or will have before it. They can take many seconds, so its request must be able to expire or move.
 // One that may soon try another node does so only if a worker here is likely to be free once it has loaded.
 func (t *Table[K]) mayEnterStage(c *tally[K], e *entry[K], now time.Time) bool {
-	if t.stageRoom(c, e) <= 0 || c.hasIdleWorker() {
+	if t.stageRoom(c, e) <= 0 || c.hasIdleWorker() || c.booting >= t.workers {
 		return false
 	}
 	return !e.MayMove || c.endingSoon(now) > max(c.staged, c.insisting+len(c.loaders))
@@ -89,10 +90,11 @@ func (c *tally[K]) countLoader(e *entry[K]) {
 	c.countAwake(e, false)
 }
 
-// takeFromLoader frees the worker of the latest actor that is loading on one, for a waiter that is not, and reports whether it did.
+// takeFromLoader frees the worker of the latest actor that is loading on one, and reports whether it did.
+// The waiter must have a guest that can compute at once, and no other node to try.
 // That needs room in the stage, unless the waiter leaves it. A storm takes no worker from an active actor.
 func (t *Table[K]) takeFromLoader(c *tally[K], waiter *entry[K]) bool {
-	if waiter.Loading || c.hasIdleWorker() {
+	if waiter.Loading || waiter.Booting || waiter.MayMove || c.hasIdleWorker() {
 		return false
 	}
 	var latest *entry[K]

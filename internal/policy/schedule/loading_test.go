@@ -63,6 +63,53 @@ func TestSomeWakesDoNotLoadWithoutAWorker(t *testing.T) {
 	}
 }
 
+func TestAWakeDoesNotLoadBehindBoots(t *testing.T) {
+	boot := State{Wants: true, Booting: true, Since: start, Expect: 100}
+	table := New(2, 1000, next{})
+	table.Update("first boot", boot)
+	table.Update("busy", State{Wants: true, Awake: true, Bytes: 100, Since: start})
+	table.Plan(start)
+	table.Update("second boot", boot)
+	table.Update("wake", loads(time.Millisecond))
+	wantOrders(t, table, map[string]Order{"second boot": None, "wake": None})
+	if !table.Turn("busy").Ending {
+		t.Error("the turn of the only guest that would give up its worker does not end")
+	}
+	table.Remove("busy")
+	wantOrders(t, table, map[string]Order{"second boot": Run, "wake": None})
+	table.Update("first boot", State{Wants: true, Awake: true, Bytes: 100})
+	wantOrders(t, table, map[string]Order{"wake": Load})
+}
+
+func TestTheTurnThatEndsIsNotABoots(t *testing.T) {
+	table := New(2, 1000, next{})
+	table.Update("boot", State{Wants: true, Booting: true, Expect: 100})
+	table.Plan(start.Add(-time.Second))
+	table.Update("busy", State{Wants: true, Awake: true, Bytes: 100})
+	table.Plan(start)
+	table.Update("waiter", State{Wants: true, Awake: true, Bytes: 100, Since: start})
+	table.Plan(start)
+	if !table.Turn("busy").Ending {
+		t.Error("the waiter has to wait for the boot")
+	}
+}
+
+func TestAWakeThatLoadsKeepsItsWorkerFromOneThatCannotUseItOrMayMove(t *testing.T) {
+	for name, s := range map[string]State{
+		"new":             {Booting: true, Expect: 100},
+		"frozen, booting": {Booting: true, Bytes: 100},
+		"may move":        {MayMove: true, Bytes: 100},
+	} {
+		table := New(1, 1000, next{})
+		table.Update("wake", loads(0))
+		table.Plan(start)
+		s.Wants = true
+		s.Since = start.Add(time.Millisecond)
+		table.Update(name, s)
+		wantOrders(t, table, map[string]Order{"wake": Run, name: None})
+	}
+}
+
 // Otherwise a short request could end before the worker came, and leave its actor asleep beside a free worker.
 func TestAWakeWaitsForTheWorkerOfAnIdleActor(t *testing.T) {
 	table := busyTable()

@@ -31,6 +31,7 @@ type tally[K comparable] struct {
 	contenders     int // They lack nothing but a worker.
 	insisting      int // They are contenders, and will not try another node.
 	unblocked      int // They are contenders, and have State.Unblocked set.
+	booting        int // They have State.Booting set, and are busy on a worker or insisting.
 	saving         int // They have a worker or could have one, but wait for a save.
 	fetching       int // They use the link to the store, without a worker.
 	slowed         int // They use the link to the store, with a worker or between two turns on one.
@@ -184,8 +185,16 @@ func (c *tally[K]) countRunning(e *entry[K], now time.Time) {
 		c.spare += e.Bytes
 		return
 	}
-	c.busy = append(c.busy, e)
+	c.addBusy(e)
 	c.countAwake(e, now.Sub(e.woken) > longWait)
+}
+
+// addBusy adds an actor that has a worker, and is not idle, to the tally.
+func (c *tally[K]) addBusy(e *entry[K]) {
+	c.busy = append(c.busy, e)
+	if e.Booting {
+		c.booting++
+	}
 }
 
 // countStopped adds an actor that is awake without a worker to the tally.
@@ -304,6 +313,9 @@ func (c *tally[K]) countContender(e *entry[K]) {
 	if !e.MayMove {
 		c.insisting++
 	}
+	if !e.MayMove && e.Booting {
+		c.booting++
+	}
 	if e.Unblocked {
 		c.unblocked++
 	}
@@ -328,7 +340,7 @@ func (c *tally[K]) seat(e *entry[K], now time.Time) {
 	e.order = Run
 	e.granted = now
 	c.running++
-	c.busy = append(c.busy, e)
+	c.addBusy(e)
 	if c.inStorm(e) {
 		c.dormantRunning++
 	}

@@ -83,11 +83,13 @@ func (t *Table[K]) mergeLines(c *tally[K], now time.Time) {
 
 // endTurns tells the busy actors that others want their workers. coming is how many workers idle actors are about to give up.
 // It ends one turn for each waiter that has no other node to try, and begins with the turn that has lasted longest.
+// A guest that is booting comes last, since it would not give its worker up.
 func (t *Table[K]) endTurns(c *tally[K], coming int) {
 	if c.contenders <= coming {
 		return
 	}
 	slices.SortStableFunc(c.busy, func(a, b *entry[K]) int { return a.granted.Compare(b.granted) })
+	c.busy = moveToEnd(c.busy, func(e *entry[K]) bool { return e.Booting })
 	if c.storming {
 		t.endTurnsInStorm(c, coming)
 		return
