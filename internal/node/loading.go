@@ -14,7 +14,7 @@ import (
 
 // loading is the first part of an instance's life.
 type loading struct {
-	// cut is set once the guest has answered, sleeps or has been stopped, which ends its loading.
+	// cut is set once the guest is idle, has a second request, sleeps or has been stopped, which ends its loading.
 	cut atomic.Bool
 	// stopped is set just before the watch stops the guest. done is closed when the watch has ended.
 	stopped atomic.Bool
@@ -22,6 +22,7 @@ type loading struct {
 }
 
 // watchLoading begins to watch an instance that has just started.
+// An old sandbox build can only freeze its guest, which then accepts no connection. So its loading is over before any delivery.
 func (a *localActor) watchLoading(instance Instance) {
 	l := &loading{done: make(chan struct{})}
 	a.loading = l
@@ -32,7 +33,7 @@ func (a *localActor) watchLoading(instance Instance) {
 	a.node.mu.Lock()
 	a.watched = l
 	a.node.mu.Unlock()
-	go func() {
+	watch := func() {
 		defer a.notify()
 		defer close(l.done)
 		for instance.CanStop() && !l.cut.Load() && !progress.Over(meters()) {
@@ -42,7 +43,27 @@ func (a *localActor) watchLoading(instance Instance) {
 			l.stopped.Store(true)
 			_ = instance.Preempt() // The actor's goroutine makes the same call, and deals with its error.
 		}
-	}()
+	}
+	if instance.CanStop() {
+		go watch()
+	} else {
+		watch()
+	}
+}
+
+// endsLoadingFirst ends the loading before any request but the wake's first, since the others need a worker.
+// It reports whether the guest has none, so that the facts must be gathered again.
+func (a *localActor) endsLoadingFirst(v view) bool {
+	l := a.loading
+	if l == nil || v.Unused {
+		return false
+	}
+	l.cut.Store(true)
+	if v.Order == schedule.Run {
+		return false
+	}
+	<-l.done
+	return true
 }
 
 // endLoading tells the scheduler that a guest's loading is over, and reports whether the guest must be stopped.

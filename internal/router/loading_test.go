@@ -81,7 +81,7 @@ func TestAGuestThatHasLoadedIsStoppedEvenWhileItsWakeWaitsForTheRegistry(t *test
 	g.want(<-answer, "1 2", peer.HeaderWokeFrom, "remote")
 }
 
-// heldBoot keeps the actor "boot" from starting until a channel is closed.
+// heldBoot keeps the actor "boot" from starting until a channel is closed. A guest that has a checkpoint is stalling.
 type heldBoot struct {
 	node.Runtime
 	until <-chan struct{}
@@ -91,7 +91,11 @@ func (rt heldBoot) Start(ctx context.Context, rec actor.Record, t actor.Template
 	if rec.ID == "boot" {
 		<-rt.until
 	}
-	return rt.Runtime.Start(ctx, rec, t, gate)
+	instance, err := rt.Runtime.Start(ctx, rec, t, gate)
+	if err != nil || rec.Head.Root.IsZero() {
+		return instance, err
+	}
+	return stalling{instance}, nil
 }
 
 func TestARequestThatCanGetNoWorkerIsRefusedWithItsIdUnspent(t *testing.T) {
@@ -108,15 +112,94 @@ func TestARequestThatCanGetNoWorkerIsRefusedWithItsIdUnspent(t *testing.T) {
 
 	hurried := call(sleeper, "2", "/")
 	hurried.Wait = 500 * time.Millisecond
-	answer := g.start(0, hurried)
-	select {
-	case res := <-answer:
-		close(booted)
-		g.wantError(res, actor.NotDelivered)
-	case <-time.After(20 * time.Second):
-		close(booted)
-		t.Fatal("the request was neither answered nor refused")
+	res := g.do(0, hurried)
+	close(booted)
+	if code := actor.CodeOf(res.err); code != actor.NotDelivered && code != actor.Unconfirmed {
+		t.Fatalf("got %q, %v from a node whose only worker boots a guest", res.body, res.err)
 	}
 	g.want(<-boot, "1")
 	g.want(g.do(0, call(sleeper, "2", "/")), "1 2", peer.HeaderReplayed, "")
+}
+
+// stalling is a guest that goes on loading for as long as it may, since it uses no processor time.
+type stalling struct{ node.Instance }
+
+func (stalling) CanStop() bool { return true }
+
+// slowToWatch is a guest of an old build, on a node whose watch is late.
+type slowToWatch struct{ node.Instance }
+
+func (g slowToWatch) Preempt() error {
+	time.Sleep(200 * time.Millisecond)
+	return g.Instance.Preempt()
+}
+
+// gatedRuntime ends no restore until a channel is closed, and then passes the guest through wrap.
+type gatedRuntime struct {
+	node.Runtime
+	until <-chan struct{}
+	wrap  func(node.Instance) node.Instance
+}
+
+func (rt gatedRuntime) Start(ctx context.Context, rec actor.Record, t actor.Template, gate node.Gate) (node.Instance, error) {
+	instance, err := rt.Runtime.Start(ctx, rec, t, gate)
+	if err != nil || rec.Head.Root.IsZero() {
+		return instance, err
+	}
+	<-rt.until
+	return rt.wrap(instance), nil
+}
+
+func TestOnlyTheRequestThatWokeAGuestIsDeliveredWithoutAWorker(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		wrap func(node.Instance) node.Instance
+		most uint64
+	}{
+		"a guest that can be stopped": {func(in node.Instance) node.Instance { return stalling{in} }, 1},
+		"a guest of an old build":     {func(in node.Instance) node.Instance { return slowToWatch{in} }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			queued := make(chan struct{})
+			restored := make(chan *nodetest.Instance, 1)
+			wrap := func(in node.Instance) node.Instance {
+				restored <- in.(*nodetest.Instance)
+				return c.wrap(in)
+			}
+			g := newRig(t, 1, 1, roomy, func(cfg *node.Config) { cfg.Runtime = gatedRuntime{cfg.Runtime, queued, wrap} })
+			var delivered atomic.Uint64
+			sleeper := g.create("sleeper")
+			g.want(g.do(0, call(sleeper, "1", "/")), "1")
+			drop := pause(sleeper)
+			drop.Drop = &peer.Drop{Disk: true}
+			g.want(g.do(0, drop), "")
+			g.want(g.do(0, call(g.create("stuck"), "1", "/stuck")), "1")
+
+			var inMailbox atomic.Int64
+			g.meddle.Store(new(func(ctx context.Context, n peer.Node, at *peer.Attempt, emit func(peer.Event) error) error {
+				return n.Serve(ctx, at, func(e peer.Event) error {
+					switch e.Stage {
+					case peer.Queued:
+						inMailbox.Add(1)
+					case peer.Delivered:
+						delivered.Add(1)
+					}
+					return emit(e)
+				})
+			}))
+			first := g.start(0, call(sleeper, "2", "/"))
+			g.await(func() bool { return inMailbox.Load() >= 1 })
+			second := g.start(0, call(sleeper, "3", "/"))
+			g.await(func() bool { return inMailbox.Load() >= 2 })
+			close(queued)
+			g.await((<-restored).Stopped)
+			if got := delivered.Load(); got > c.most {
+				t.Errorf("%d requests were delivered without a worker", got)
+			}
+			close(g.proceed)
+			g.want(<-first, "1 2")
+			g.want(<-second, "1 2 3")
+		})
+	}
 }
