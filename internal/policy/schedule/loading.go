@@ -45,7 +45,7 @@ func (t *Table[K]) stageRoom(c *tally[K], e *entry[K]) int {
 func (c *tally[K]) hasIdleWorker() bool { return len(c.idle) > c.contenders+len(c.loaders) }
 
 // mayEnterStage reports whether a waiter that has RAM and no worker should begin to load.
-// It does not if boots have every worker, or will have before it. They can take many seconds, so its request must be able to expire or move.
+// It does not if boots have every worker, or will have first. They can take seconds, so its request must be able to expire or move.
 // One that may soon try another node does so only if a worker here is likely to be free once it has loaded.
 func (t *Table[K]) mayEnterStage(c *tally[K], e *entry[K], now time.Time) bool {
 	if t.stageRoom(c, e) <= 0 || c.hasIdleWorker() || c.booting >= t.workers {
