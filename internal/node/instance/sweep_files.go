@@ -18,10 +18,11 @@ type sweptDisk struct {
 
 func (d *sweptDisk) Sweep(ctx context.Context, blocks []uint32, fn func(first uint32, data []byte) error) error {
 	loaded := d.metrics.LoadedBytes.WithLabelValues("disk")
+	mark := d.SweptMarker()
 	return d.Space.Sweep(ctx, blocks, func(first uint32, data []byte) error {
 		loaded.Add(float64(len(data)))
 		start, _ := slices.BinarySearch(blocks, first)
-		d.MarkSwept(blocks[start:][:len(data)/actor.PageSize])
+		mark(blocks[start:][:len(data)/actor.PageSize])
 		return fn(first, data)
 	})
 }

@@ -27,13 +27,14 @@ const (
 	blocksPerMiss = 1 << 20 / pageSize
 )
 
-// MarkSwept notes swept pages whose use nothing will show. If they counted as used, they would drown the real ones in the history.
-// So they are remembered only for a fill, and only in a small space, which a fill can afford to bring whole.
-// journal/file-sweeps.md has the figures.
-func (s *Space) MarkSwept(pages []uint32) {
-	if s.im.newest().countOwn(s.id, smallSpace) <= smallSpace {
-		s.tracker.MarkMaybe(pages)
+// SweptMarker returns a function that notes swept pages whose use nothing will show. If they counted as used, they would drown the
+// real ones in the history. So they are remembered only for a fill, and only in a small space, which a fill can afford to bring whole.
+// journal/file-sweeps.md has the figures. It walks the index to tell that, so a sweep asks once and not for each run.
+func (s *Space) SweptMarker() (mark func(pages []uint32)) {
+	if s.im.newest().countOwn(s.id, smallSpace) > smallSpace {
+		return func([]uint32) {}
 	}
+	return s.tracker.MarkMaybe
 }
 
 // OwnSweepAfter returns how many misses this awake period should have before all that Own returns is loaded. It does no I/O.
@@ -92,8 +93,12 @@ func (s *storedCheckpoint) countOwn(space index.Space, limit int) (count int) {
 		case leaf == nil:
 			count += b.Pages.Len()
 		default:
+			serial, isOwn := b.Place.Serial, true // Most runs are in the same pack as the last.
 			leaf.Runs(func(_, pages uint32, loc index.Loc) {
-				if s.own(loc.Place) {
+				if loc.Serial != serial {
+					serial, isOwn = loc.Serial, s.own(loc.Place)
+				}
+				if isOwn {
 					count += int(pages)
 				}
 			})

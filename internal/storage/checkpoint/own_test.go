@@ -83,7 +83,7 @@ func TestASmallSpacesSweptPagesAreForAFillAndNotForAWake(t *testing.T) {
 	r := newRig(t, 64*mib, 0)
 	im := r.open(alice, smallActor(r))
 	im.Disk.MarkUsed(pageRange(0, 50))
-	im.Disk.MarkSwept(pageRange(100, 1000))
+	im.Disk.SweptMarker()(pageRange(100, 1000))
 	im = r.open(alice, r.save(im))
 	if predicted, recalled := len(im.Disk.working()), len(slices.Concat(im.Disk.Recent()...)); predicted != 50 || recalled != 1050 {
 		t.Errorf("%d pages are predicted, and %d recalled", predicted, recalled)
