@@ -23,6 +23,12 @@ func (n *Node) ReserveForSweep(bytes int64) (release func(), ok bool) {
 	return func() { time.AfterFunc(measureEvery, func() { n.sweepBytes.Add(-bytes) }) }, true
 }
 
+// RequestNoter is an Instance whose reading ahead depends on where requests begin.
+type RequestNoter interface {
+	// NoteRequest comes just before the guest is given a request. It does not wait.
+	NoteRequest()
+}
+
 // PageKeeper is an Instance whose Close can leave the slow freeing of the guest's pages for later.
 type PageKeeper interface {
 	// KeepPages comes before Close, and free after it.

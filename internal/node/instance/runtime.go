@@ -16,6 +16,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
@@ -47,6 +48,8 @@ type Runtime struct {
 	SpareRAM atomic.Int64
 	// ReserveForSweep, if set, is node.Node.ReserveForSweep.
 	ReserveForSweep func(bytes int64) (release func(), ok bool)
+
+	processors cgroup.BusyMeter
 }
 
 // Start implements node.Runtime.
@@ -242,7 +245,8 @@ func (rt *Runtime) mountVolume(ctx context.Context, inst *instance, size, memory
 	inst.volume.OnFailure(inst.FailIO)
 	ahead := iopriority.With(context.WithoutCancel(ctx), iopriority.Prefetch)
 	inst.volume.ReadNeighbours(ahead, inst.image.Disk)
-	inst.volume.SweepFiles(ahead, &sweptDisk{Space: inst.image.Disk, metrics: rt.Metrics}, sweepRoom{spare: &rt.SpareRAM, most: memory})
+	room := sweepRoom{BusyMeter: &rt.processors, spare: &rt.SpareRAM, most: memory}
+	inst.volume.SweepFiles(ahead, &sweptDisk{Space: inst.image.Disk, metrics: rt.Metrics}, room)
 	return nil
 }
 

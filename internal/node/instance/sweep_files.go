@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
 )
@@ -30,12 +32,18 @@ func (d *sweptDisk) Sweep(ctx context.Context, blocks []uint32, fn func(first ui
 // sweepRoom implements readahead.SweepRoom. A guest's swept files may fill half of the RAM that the node has to spare,
 // and no more than the guest could have cached by itself.
 type sweepRoom struct {
+	*cgroup.BusyMeter
 	spare *atomic.Int64 // spare is Runtime.SpareRAM.
 	most  int64         // most is the guest's limit on memory, as it was at the wake.
 }
 
 func (r sweepRoom) Limit(held int64) int64 { return min(r.most, (held+r.spare.Load())/2) }
 func (r sweepRoom) Take(bytes int64)       { r.spare.Add(-bytes) }
+
+var _ node.RequestNoter = (*instance)(nil)
+
+// NoteRequest implements node.RequestNoter.
+func (inst *instance) NoteRequest() { inst.volume.NoteRequest() }
 
 // sweptInodes returns what the kernel holds for the inodes of the files that have been swept.
 func (inst *instance) sweptInodes() int64 {

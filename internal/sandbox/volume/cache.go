@@ -38,6 +38,13 @@ func (v *Volume) StopSweep() {
 	}
 }
 
+// NoteRequest says that the guest is given a request. Each request's misses must pay for a sweep by themselves.
+func (v *Volume) NoteRequest() {
+	if sweeper := v.recorder.sweeper.Load(); sweeper != nil {
+		sweeper.NoteRequest()
+	}
+}
+
 // Swept returns the bytes of pages and of inodes that sweeps have had the kernel cache. It charges them to this process.
 // ForgetCached frees the pages, and only Close frees the inodes.
 func (v *Volume) Swept() (pages, inodes int64) {

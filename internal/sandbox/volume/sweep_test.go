@@ -75,6 +75,7 @@ func (d *sweptDisk) Sweep(ctx context.Context, blocks []uint32, fn func(uint32, 
 
 func (d *sweptDisk) Limit(int64) int64 { return d.limit }
 func (d *sweptDisk) Take(int64)        {}
+func (d *sweptDisk) IsBusy() bool      { return false }
 
 func (tree *fileTree) source(limit int64) *sweptDisk {
 	return &sweptDisk{watched: watch(tree.disk), limit: limit, allAfter: math.MaxInt}
@@ -151,6 +152,37 @@ func TestAFewMissesSweepNothing(t *testing.T) {
 	awaitSweeps(t)
 	if n := disk.sweeps.Load(); n > 0 {
 		t.Errorf("%d chunks were swept", n)
+	}
+}
+
+func TestTheFewMissesOfManyRequestsInARowSweepNothing(t *testing.T) {
+	tree := newFileTree(t)
+	disk := tree.source(1 << 30)
+	v := tree.attach(t, disk)
+	for first := range 20 {
+		v.NoteRequest()
+		tree.read(t, v, first, treeFiles/15)
+	}
+	awaitSweeps(t)
+	if n := disk.sweeps.Load(); n > 0 {
+		t.Errorf("%d chunks were swept", n)
+	}
+}
+
+func TestASmallActorThatDoesNotFitIsSweptOnlyOnce(t *testing.T) {
+	tree := newFileTree(t)
+	disk := tree.source(40 << 20)
+	disk.allAfter = 0
+	v := tree.attach(t, disk)
+	v.BeginSweep()
+	for first := range 20 {
+		tree.read(t, v, first, treeFiles/15)
+		awaitSweeps(t)
+		v.StopSweep() // The guest is frozen between its requests.
+	}
+	const chunkBlocks = 2 << 20 / blockSize
+	if n, chunks := int(disk.sweeps.Load()), len(disk.OwnCounts(chunkBlocks)); n == 0 || n > chunks {
+		t.Errorf("%d chunks were swept, and the disk has %d", n, chunks)
 	}
 }
 

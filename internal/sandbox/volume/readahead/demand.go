@@ -12,6 +12,8 @@ const (
 	chunkBlocks = 2 << 20 / blockSize
 	// blocksPerMiss is what one miss pays for. To sweep that many takes about three times as long as the miss did.
 	blocksPerMiss = 3 << 20 / blockSize
+	// busyBlocksPerMiss is that while processors are short. A sweep uses several at once, so it costs more of them than it takes time.
+	busyBlocksPerMiss = blocksPerMiss / 4
 	// regionMisses is how many misses a region needs beyond those that pay for it. A few may fall together by chance.
 	regionMisses = 3
 	// The smallest regions have four chunks, and each level's are twice as large as the last's. The largest has any image.
@@ -31,11 +33,15 @@ type demand struct {
 	unswept map[uint32]int // unswept counts the blocks of each chunk that has not been chosen.
 	blocks  map[region]int // blocks has the sums of unswept.
 	misses  map[region]int
+	perMiss int // perMiss is the blocks that one miss pays for.
 }
 
-// newDemand takes over a count of the blocks in each chunk.
-func newDemand(chunks map[uint32]int) *demand {
-	d := &demand{unswept: chunks, blocks: map[region]int{}, misses: map[region]int{}}
+// newDemand takes over a count of the blocks in each chunk. busy says that processors are short.
+func newDemand(chunks map[uint32]int, busy bool) *demand {
+	d := &demand{unswept: chunks, blocks: map[region]int{}, misses: map[region]int{}, perMiss: blocksPerMiss}
+	if busy {
+		d.perMiss = busyBlocksPerMiss
+	}
 	for chunk, count := range chunks {
 		addToRegions(d.blocks, chunk, count)
 	}
@@ -60,7 +66,7 @@ func (d *demand) choose(chunk uint32, room int) (chunks []uint32, blocks int) {
 	var best region
 	for level := uint32(firstLevel); level < levels; level++ {
 		r := region{level, chunk >> level}
-		if left := d.blocks[r]; left > blocks && left <= min(room, (d.misses[r]-regionMisses)*blocksPerMiss) {
+		if left := d.blocks[r]; left > blocks && left <= min(room, (d.misses[r]-regionMisses)*d.perMiss) {
 			best = r
 			blocks = left
 		}

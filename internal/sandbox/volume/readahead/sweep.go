@@ -3,6 +3,7 @@ package readahead
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,12 +39,14 @@ type SweepSource interface {
 	Sweep(ctx context.Context, blocks []uint32, fn func(first uint32, data []byte) error) error
 }
 
-// SweepRoom is the RAM that a volume's sweeps may fill. The kernel charges it to this process, and not to the guest.
+// SweepRoom is what a volume's sweeps may use. The kernel charges their RAM to this process, and not to the guest.
 type SweepRoom interface {
 	// Limit returns the most bytes that the volume may hold, given that it holds some now.
 	Limit(held int64) int64
 	// Take says that the volume is about to hold so many more.
 	Take(bytes int64)
+	// IsBusy reports whether the processors have little time for work on a guess.
+	IsBusy() bool
 }
 
 // A Sweeper reads an actor's own files in bulk, ahead of a guest that reads many of them. demand decides which and when.
@@ -73,7 +76,7 @@ type Sweeper struct {
 
 // A burst is what a Sweeper knows of one burst of misses. It is guarded by the Sweeper's mu.
 type burst struct {
-	allAfter int // allAfter is what OwnSweepAfter returned at the first miss.
+	allAfter int // allAfter is what allAfterLocked returned at the first miss.
 
 	early   []uint32 // early has the chunks of the first misses, until there are burstMisses.
 	demand  *demand  // demand is nil until then.
@@ -86,9 +89,12 @@ type burst struct {
 	evictions atomic.Int32
 }
 
+// isOfSmallActor reports whether a few misses pay for all of the files.
+func (b *burst) isOfSmallActor() bool { return b.allAfter < burstMisses }
+
 // outlastsAGap reports whether the burst is at work, or is counting the few misses that pay for a small actor's files.
 func (b *burst) outlastsAGap() bool {
-	return b.workers > 0 || b.demand == nil && b.allAfter < burstMisses
+	return b.workers > 0 || b.demand == nil && b.isOfSmallActor()
 }
 
 // NewSweeper returns a Sweeper that has seen no miss. head is as for NewNeighbours.
@@ -119,7 +125,7 @@ func (s *Sweeper) NoteMiss(off int64, evicted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.burst == nil || time.Since(s.lastMiss) > burstGap && !s.burst.outlastsAGap() {
-		s.burst = &burst{allAfter: s.src.OwnSweepAfter()}
+		s.burst = &burst{allAfter: s.allAfterLocked()}
 	}
 	s.lastMiss = time.Now()
 	b := s.burst
@@ -139,6 +145,29 @@ func (s *Sweeper) NoteMiss(off int64, evicted bool) {
 		b.demand.miss(chunk)
 	}
 	s.chooseLocked(b, chunk)
+}
+
+// allAfterLocked returns how many misses pay for all of the own blocks. No number does once the room is full.
+func (s *Sweeper) allAfterLocked() int {
+	if s.isFullLocked() {
+		return math.MaxInt
+	}
+	return s.src.OwnSweepAfter()
+}
+
+// NoteRequest is told of each request that the guest is given. The misses before it pay for nothing more, unless the actor is small.
+// Otherwise a few requests in a row, each of which reads a few files, would pay for the whole disk.
+func (s *Sweeper) NoteRequest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.burst
+	if b == nil || b.isOfSmallActor() {
+		return
+	}
+	b.early = nil
+	if b.demand != nil {
+		clear(b.demand.misses)
+	}
 }
 
 // Begin sweeps all of the own blocks at once, if the source says that no miss need pay for them. It does not wait.
@@ -168,8 +197,9 @@ func (s *Sweeper) chooseLocked(b *burst, chunk uint32) {
 	}
 	b.queue = sortedSet(append(b.queue, chunks...))
 	b.queued += int64(blocks) * blockSize
-	if b.workers == 0 && s.bytes+b.queued > limit {
+	if b.workers == 0 && s.bytes+b.queued > limit && !b.isOfSmallActor() {
 		// The guest has gone on to other files, so those that were swept before make way for them.
+		// A small actor's few misses do not show that, and each of its requests would evict what the last had swept.
 		b.workers = 1
 		go s.makeWay(b)
 	} else {
@@ -183,7 +213,7 @@ func (s *Sweeper) beginLocked(b *burst) {
 	own := slices.Sorted(maps.Keys(counts))
 	b.owners = sync.OnceValues(func() (owners, error) { return s.findOwners(own) })
 	maps.DeleteFunc(counts, func(chunk uint32, _ int) bool { return s.swept[chunk] })
-	b.demand = newDemand(counts)
+	b.demand = newDemand(counts, s.room.IsBusy())
 	for _, chunk := range b.early {
 		if counts[chunk] > 0 {
 			b.demand.miss(chunk)
@@ -217,6 +247,9 @@ func (s *Sweeper) blocksOf(chunk uint32, inTables bool) (blocks []uint32) {
 // limitLocked returns the most bytes that may be held.
 func (s *Sweeper) limitLocked() int64 { return max(s.room.Limit(s.bytes), assured) }
 
+// isFullLocked reports whether there is no room for another chunk.
+func (s *Sweeper) isFullLocked() bool { return s.bytes+chunkBlocks*blockSize > s.limitLocked() }
+
 func (s *Sweeper) hireLocked(b *burst) {
 	for ; b.workers < min(sweepDepth, len(b.queue)); b.workers++ {
 		go s.work(b)
@@ -235,7 +268,7 @@ func (s *Sweeper) makeWay(b *burst) {
 	for _, chunk := range b.queue {
 		delete(counts, chunk)
 	}
-	b.demand = newDemand(counts)
+	b.demand = newDemand(counts, s.room.IsBusy())
 	s.hireLocked(b)
 }
 
@@ -258,7 +291,7 @@ func (s *Sweeper) work(b *burst) {
 func (s *Sweeper) take(b *burst) (chunk uint32, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.burst == b && len(b.queue) > 0 && s.bytes+chunkBlocks*blockSize > s.limitLocked() {
+	if s.burst == b && len(b.queue) > 0 && s.isFullLocked() {
 		s.burst = nil // The next one may choose these chunks again.
 	}
 	if len(b.queue) == 0 || s.burst != b {
