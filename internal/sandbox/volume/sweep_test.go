@@ -175,11 +175,12 @@ func TestASmallActorThatDoesNotFitIsSweptOnlyOnce(t *testing.T) {
 	disk.allAfter = 0
 	v := tree.attach(t, disk)
 	v.BeginSweep()
-	for first := range 20 {
-		tree.read(t, v, first, treeFiles/15)
+	for request := range 20 {
 		awaitSweeps(t)
 		v.StopSweep() // The guest is frozen between its requests.
+		tree.read(t, v, request*617%treeFiles, treeFiles)
 	}
+	awaitSweeps(t)
 	const chunkBlocks = 2 << 20 / blockSize
 	if n, chunks := int(disk.sweeps.Load()), len(disk.OwnCounts(chunkBlocks)); n == 0 || n > chunks {
 		t.Errorf("%d chunks were swept, and the disk has %d", n, chunks)

@@ -2,10 +2,13 @@ package overlay
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
+	"log/slog"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -141,6 +144,34 @@ func TestSpilledPagesOutlastDamage(t *testing.T) {
 	storetest.Must(t, holder.file.Truncate(0))
 	if _, err := holder.Read(pages[0]); !errors.Is(err, actor.ErrChangesDamaged) {
 		t.Errorf("a page of a file that is all gone gave %v", err)
+	}
+}
+
+func TestADamagedPageIsRepairedWhileOthersSpill(t *testing.T) {
+	pool := &Pool{Dir: t.TempDir(), Warm: &pagecache.Budget{Limit: 2 * stripeSize}, Yield: func(int64) {}, Log: slog.New(slog.DiscardHandler)}
+	holder := pool.NewHolder()
+	defer holder.Close()
+	want := make([]byte, pageSize)
+	rand.Read(want)
+	page := holder.Hold(t.Context(), want)[0]
+
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for range 3 {
+		writers.Go(func() {
+			for data := make([]byte, 4*rowSize); ctx.Err() == nil; { // Some of these pages share that page's sum.
+				holder.Release(holder.Hold(ctx, data))
+			}
+		})
+	}
+	for try := range 300 {
+		_, err := holder.file.WriteAt(make([]byte, pageSize), page.slot*pageSize)
+		storetest.Must(t, err)
+		if got, err := holder.Read(page); !bytes.Equal(got, want) {
+			t.Fatalf("repair %d failed: %v", try, err)
+		}
 	}
 }
 
