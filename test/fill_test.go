@@ -42,3 +42,13 @@ func TestAFillBringsAllMemoryAndTheFilesOfEarlierStays(t *testing.T) {
 		t.Errorf("%.0f more bytes were read, and the files have %.0f", more, files)
 	}
 }
+
+// What a sweep reads does not count as used, so it would hide from a template the files that its actors will need.
+func TestTheBootOfATemplateIsNotSwept(t *testing.T) {
+	t.Parallel()
+	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 2})
+	r.template(t, big)
+	if loaded := r.sumOfMetric(t, `torpor_loaded_bytes_total{for="disk"}`); loaded == 0 || loaded > 64<<20 {
+		t.Errorf("Python's boot loaded %.0f bytes of its 100 MiB of files", loaded)
+	}
+}

@@ -245,6 +245,9 @@ func (rt *Runtime) mountVolume(ctx context.Context, inst *instance, size, memory
 	inst.volume.OnFailure(inst.FailIO)
 	ahead := iopriority.With(context.WithoutCancel(ctx), iopriority.Prefetch)
 	inst.volume.ReadNeighbours(ahead, inst.image.Disk)
+	if inst.lineage == (lineage{}) {
+		return nil // A template's actors inherit the list of what its guest has read, and a sweep would hide those reads.
+	}
 	room := sweepRoom{BusyMeter: &rt.processors, spare: &rt.SpareRAM, most: memory}
 	inst.volume.SweepFiles(ahead, &sweptDisk{Space: inst.image.Disk, metrics: rt.Metrics}, room)
 	return nil

@@ -28,8 +28,12 @@ func (v *Volume) SweepFiles(ctx context.Context, src readahead.SweepSource, room
 	v.recorder.sweeper.Store(readahead.NewSweeper(ctx, src, v.pageCache(src), v.trimmer.head, room, v.recorder.cached.without))
 }
 
-// BeginSweep sweeps the files of a small actor whose guest is expected to miss many. It follows SweepFiles, and does not wait.
-func (v *Volume) BeginSweep() { v.recorder.sweeper.Load().Begin() }
+// BeginSweep sweeps the files of a small actor whose guest is expected to miss many. It does not wait, and without SweepFiles does nothing.
+func (v *Volume) BeginSweep() {
+	if sweeper := v.recorder.sweeper.Load(); sweeper != nil {
+		sweeper.Begin()
+	}
+}
 
 // StopSweep ends the sweep in progress, if any. It does not wait.
 func (v *Volume) StopSweep() {
