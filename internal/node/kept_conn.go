@@ -65,18 +65,28 @@ func (x *exchange) keepConn() {
 
 // takeKeptConn returns the kept connection, if it is to port and can carry a request. Otherwise it closes any, and returns nil.
 // No connection of an earlier request is kept afterwards.
-func (inc *incarnation) takeKeptConn(port int) net.Conn {
+func (inc *incarnation) takeKeptConn(port int) (_ net.Conn, expires time.Time) {
 	inc.node.mu.Lock()
 	k := inc.kept
 	inc.kept = keptConn{}
 	inc.node.mu.Unlock()
 	if k.conn == nil || !k.expiry.Stop() {
-		return nil
+		return nil, time.Time{}
 	}
 	if reusable, ok := k.conn.(ReusableConn); ok && k.port == port && time.Now().Before(k.until) && reusable.Reuse() {
-		return k.conn
+		return k.conn, k.until
 	}
 	k.conn.Close()
+	return nil, time.Time{}
+}
+
+// unlessExpired returns the connection that a request was delivered with, unless it is a kept one whose time has run out since.
+// To spend the id can take seconds, in which the guest may have closed it. Nothing has been written, so a new one can take its place.
+func (x *exchange) unlessExpired(conn net.Conn) net.Conn {
+	if conn == nil || x.connExpires.IsZero() || time.Now().Before(x.connExpires) {
+		return conn
+	}
+	conn.Close()
 	return nil
 }
 
