@@ -25,7 +25,8 @@ const (
 	// pollerMemory is the RAM that a node gets for each sandbox that polls. It is well above what one holds.
 	pollerMemory = 96 << 20
 	// emptyTime is how long the cluster's own use of processors is measured, before it has any sandbox.
-	emptyTime = 10 * time.Second
+	// It is first left alone for as long, since a node that has just begun is still starting its spare sandboxes.
+	emptyTime = 15 * time.Second
 	// sandboxLife is an E2B sandbox's timeout. It only ends one that an interrupted run has left behind.
 	sandboxLife = 24 * time.Hour
 )
@@ -70,6 +71,7 @@ func (w Idle) check(cfg Config) error {
 func (w Idle) run(ctx context.Context, r *run) error {
 	r.report.Workload = "idle"
 	r.progress.begin("the empty cluster", 0)
+	_ = sleepUntil(ctx, time.Now().Add(min(emptyTime, w.Settle))) // The next sleep then fails too.
 	before := r.usage(ctx)
 	if err := sleepUntil(ctx, time.Now().Add(min(emptyTime, w.Length))); err != nil {
 		return err
