@@ -30,7 +30,7 @@ type endpoint struct {
 	lastSent atomic.Int64
 	sent     chan struct{}
 	arrivals arrivals
-	// lastTraffic is when a packet that was more than an acknowledgement last passed in either direction, in Unix nanoseconds.
+	// lastTraffic is when a packet that was more than an acknowledgement last passed in either direction, as the time since origin.
 	lastTraffic atomic.Int64
 
 	// taken counts the bytes that have been read from the link, and handled those that have also been passed on.
@@ -140,12 +140,15 @@ func (e *endpoint) handle(frame []byte) {
 	}
 }
 
+// origin has a reading of the monotonic clock. So a time that is counted from it keeps its order if the wall clock is set.
+var origin = time.Now()
+
 // noteTraffic is given the start of a packet's payload, and the size of all of it. It leaves out TCP's keepalives and their answers.
 func (e *endpoint) noteTraffic(protocol tcpip.TransportProtocolNumber, start []byte, size int) {
 	segment := header.TCP(start)
 	isTCP := protocol == header.TCPProtocolNumber && len(segment) >= header.TCPMinimumSize
 	if !isTCP || segment.Flags() != header.TCPFlagAck || size != int(segment.DataOffset()) {
-		e.lastTraffic.Store(time.Now().UnixNano())
+		e.lastTraffic.Store(int64(time.Since(origin)))
 	}
 }
 

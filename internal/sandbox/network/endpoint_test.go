@@ -2,6 +2,7 @@ package network
 
 import (
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -16,11 +17,13 @@ func TestKeepalivesAreNoTraffic(t *testing.T) {
 	ours, err := nw.Dial(patient(t), 80)
 	must(t, err)
 	defer ours.Close()
-	theirs, err := l.Accept()
-	must(t, err)
+	var theirs net.Conn
+	for theirs == nil || theirs.RemoteAddr().String() != ours.LocalAddr().String() { // Dial may have given up an earlier port.
+		theirs, err = l.Accept()
+		must(t, err)
+	}
 	defer theirs.Close()
 
-	before := nw.LastTraffic()
 	ep := ours.(*conn).ep
 	const often = 10 * time.Millisecond
 	if ep.SetSockOpt(new(tcpip.KeepaliveIdleOption(often))) != nil || ep.SetSockOpt(new(tcpip.KeepaliveIntervalOption(often))) != nil ||
@@ -28,18 +31,19 @@ func TestKeepalivesAreNoTraffic(t *testing.T) {
 		t.Fatal("cannot ask for keepalives")
 	}
 	ep.SocketOptions().SetKeepAlive(true)
-	for began, last := time.Now(), before; last.Sub(began) < 100*time.Millisecond; last, _ = nw.Input() {
+	// On a loaded machine, a part of the handshake may yet be sent again.
+	for began, last := time.Now(), nw.LastTraffic(); last.Sub(nw.LastTraffic()) < 100*time.Millisecond; last, _ = nw.Input() {
 		if time.Since(began) > time.Minute {
-			t.Fatal("no keepalives are sent")
+			t.Fatal("keepalives count as traffic, or none are sent")
 		}
 		time.Sleep(time.Millisecond)
 	}
-	if !nw.LastTraffic().Equal(before) {
-		t.Error("keepalives count as traffic")
+	if at := nw.LastTraffic(); at == at.Round(0) {
+		t.Error("the time of the last traffic goes by the wall clock, which can be set back")
 	}
 
 	for name, ends := range map[string][2]io.ReadWriter{"to the guest": {ours, theirs}, "from the guest": {theirs, ours}} {
-		before = nw.LastTraffic()
+		before := nw.LastTraffic()
 		_, err = ends[0].Write([]byte("x"))
 		must(t, err)
 		_, err = ends[1].Read(make([]byte, 1))
