@@ -22,6 +22,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/internal/template/base"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -167,21 +168,51 @@ func (s *sandbox) turn(script *scriptedModel, word string) (pid, output string) 
 	return pid, output
 }
 
+// clock returns the monotonic clock of poller.py.
+func (s *sandbox) clock() time.Duration {
+	s.Helper()
+	ns, err := strconv.ParseInt(string(s.post("")), 10, 64)
+	rig.Check(s, err)
+	return time.Duration(ns)
+}
+
 // A sandbox in a lull may be restored from a cut that is minutes old. Its timers must not be late by that.
 func TestTheClockOfASandboxGoesOnThroughACrash(t *testing.T) {
 	t.Parallel()
 	s := startSandbox(t, client.Spec{}, nil, "poller.py")
-	clock := func() time.Duration {
-		ns, err := strconv.ParseInt(string(s.post("")), 10, 64)
-		rig.Check(t, err)
-		return time.Duration(ns)
-	}
-	before := clock()
+	before := s.clock()
 	began := time.Now()
 	s.awaitLull()
 	s.crash()
 	passed := time.Since(began)
-	if counted := clock() - before; counted < passed-time.Second {
+	if counted := s.clock() - before; counted < passed-time.Second {
 		t.Errorf("the guest's monotonic clock has moved by %v in %v", counted, passed)
 	}
+}
+
+func TestTheClockOfASandboxStandsStillInAPauseThatFoundItAsleep(t *testing.T) {
+	t.Parallel()
+	const pausedFor = 3 * time.Second
+	s := startSandbox(t, client.Spec{}, nil, "poller.py")
+	ask := func(verb, body string) {
+		resp, err := s.client().Do(s.ctx, http.MethodPost, "/sandboxes/"+s.id+"/"+verb, nil, strings.NewReader(body))
+		rig.Check(t, err)
+		if resp.Status >= http.StatusMultipleChoices { // A crash that found it at work is told to the first call.
+			knownbug.CannotTell(t, "NEW-1310", string(resp.Body))
+		}
+	}
+	s.clock() // This waits for the boot.
+	began := time.Now()
+	before := s.clock()
+	s.awaitLull()
+	s.crash()
+	ask("pause", "{}")
+	time.Sleep(pausedFor)
+	ask("connect", `{"timeout": 3600}`)
+	counted := s.clock() - before
+	var err error
+	if ran := time.Since(began) - pausedFor; counted > ran {
+		err = fmt.Errorf("the guest's monotonic clock has moved by %v, though it ran for %v at most", counted, ran)
+	}
+	knownbug.Expect(t, "NEW-1310", err)
 }
