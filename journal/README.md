@@ -159,6 +159,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [breaking-guest-fixes](breaking-guest-fixes.md): a second reading of the fixes for listeners, watches, builds and the dashboard.
 - [breaking-format-9](breaking-format-9.md): trying to break the store, backups and catalog of format 9, and a second reading of their tests.
 - [breaking-split-requests](breaking-split-requests.md): trying to break split requests and `in_part`.
+- [breaking-idle](breaking-idle.md): trying to break lulls, kept connections and the collector's rests.
 
 ## Security
 

@@ -43,8 +43,8 @@ Each looks for a file ten times a second. These are single runs of `torpor bench
 | 100 | 0.32 | 1.0 | 0 | 3.4, 10 |
 | 200, in two runs | 2.15; 2.06 | 5.7; 5.9 | 1.0; 2.1 | 28, 354; 21, 257 |
 
-An empty node takes 0.047, so each of the 100 costs 0.0027 of a core, and the target is 0.002. The sentry has two fifths of that. The benchmark's own figure for each is far too low,
-because it measures the empty cluster in its first 10 s, and got 0.21 to 0.31.
+An empty node takes 0.047, so each of the 100 costs 0.0027 of a core, and the target is 0.002. The sentry has two fifths of that. The benchmark's own figure for each was far too low,
+because it then measured the empty cluster in its first 10 s, and got 0.21 to 0.31. It now lets that settle first.
 
 **With 200 the lulls hardly begin.** This machine's `pid_max` of 32,768 lets a node keep 128 such sandboxes awake. The others give way, and each is woken after 30 s and pushes another out.
 That wake is a new incarnation, so it begins with a minute of exact timers. Worse, the one that it pushes out is now one in a lull, which was the cheapest to keep.

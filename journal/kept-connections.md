@@ -37,6 +37,7 @@ A quiet disk adds at least 0.3 ms to the table's figures, so **the target is met
 ## Why it is safe, and what it gives up
 
 - The look is at our end's TCP state: open, nothing to read, and all acknowledged. It costs no call to the sandbox.
+- If the connection's second runs out while the id is being spent, the request [makes a new one](bugs/NEW-1311.md).
 - A guest that closes between the look and the write has hung up on a delivered request, which gets `interrupted`. One second is under every usual server's own limit, so that takes a restart of the server.
 - A server that leaves a body unread takes it for the next request. The node cannot see that, since the bytes may be in the server's own buffer. That is why a template must ask. The guest agent is Go's server, which drains.
 - Only the latest request's connection is kept. The next serial request is delivered once the last response has *begun*. If the earlier connection were kept after that, a server of one thread would wait on it for a second.

@@ -537,6 +537,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-1110](NEW-1110.md): A check of the store trusted what a stopped check had read.
 - [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
 - [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.
+- [NEW-1311](NEW-1311.md): A request was interrupted if its kept connection expired while its id was being spent.
 - [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
 - [OPR-2](OPR-2.md): A token from after the backup worked in the restored cluster, and could not be revoked.
 - [OPR-3](OPR-3.md): One rotten bit cost a whole pack in a growth, a backup or a restore.
