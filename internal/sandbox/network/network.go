@@ -202,7 +202,9 @@ func (nw *Network) Input() (time.Time, <-chan struct{}) {
 }
 
 // LastTraffic returns when the guest last sent or got more than an acknowledgement or a keepalive.
-func (nw *Network) LastTraffic() time.Time { return origin.Add(time.Duration(nw.link.lastTraffic.Load())) }
+func (nw *Network) LastTraffic() time.Time {
+	return origin.Add(time.Duration(nw.link.lastTraffic.Load()))
+}
 
 // Close fails every connection.
 func (nw *Network) Close() {
