@@ -160,6 +160,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [breaking-format-9](breaking-format-9.md): trying to break the store, backups and catalog of format 9, and a second reading of their tests.
 - [breaking-split-requests](breaking-split-requests.md): trying to break split requests and `in_part`.
 - [breaking-idle](breaking-idle.md): trying to break lulls, kept connections and the collector's rests.
+- [breaking-upgrades](breaking-upgrades.md): trying to break rolling upgrades, and protobuf between nodes.
 
 ## Security
 
