@@ -158,6 +158,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [breaking-sleepers](breaking-sleepers.md): trying to break sleepers, quotas and builds.
 - [breaking-guest-fixes](breaking-guest-fixes.md): a second reading of the fixes for listeners, watches, builds and the dashboard.
 - [breaking-format-9](breaking-format-9.md): trying to break the store, backups and catalog of format 9, and a second reading of their tests.
+- [breaking-loading](breaking-loading.md): trying to break loading before the worker and the other rules against thrash, and a second reading of their tests.
 - [breaking-split-requests](breaking-split-requests.md): trying to break split requests and `in_part`.
 - [breaking-idle](breaking-idle.md): trying to break lulls, kept connections and the collector's rests.
 - [breaking-upgrades](breaking-upgrades.md): trying to break rolling upgrades, and protobuf between nodes.

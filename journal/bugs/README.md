@@ -675,6 +675,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SBX-11](SBX-11.md): A guest that had allocated more than 1 TiB could not be saved.
 - [SBX-12](SBX-12.md): A frozen guest that could not run under its new limit was given a request.
 - [SBX-13](SBX-13.md): A program could tell from three calls' results that it had been saved.
+- [SCH-1](SCH-1.md): A request was delivered without a worker, and then waited for a boot.
+- [SCH-2](SCH-2.md): A guest that loads computes without a worker while its node stalls (open).
 - [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
 - [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
 - [SDK-3](SDK-3.md): A token that was made for a long id did not open its sandbox.
