@@ -166,6 +166,18 @@ func TestAWakeFromPacksIsExpectedToNeedWhatSuchWakesHave(t *testing.T) {
 	}
 }
 
+func TestOthersLightWakesTakeLittleOffALargeActorsSize(t *testing.T) {
+	var sizes Sizes[int]
+	sizes.Observe(-1, "kind", 200<<20)
+	for k := range 20 {
+		sizes.Observe(k, "kind", 200<<20)
+		sizes.ObserveFromPacks(k, "kind", 10<<20)
+	}
+	if got := sizes.ExpectFromPacks(-1, "kind"); got != 168<<20 {
+		t.Errorf("an actor of 200 MiB is expected to need %d MiB", got>>20)
+	}
+}
+
 // request is one that loads for some steps, and then computes for some, which it can do only on a worker.
 type request struct {
 	State

@@ -15,6 +15,10 @@ type Sizes[K comparable] struct {
 	shares recent[string, float64]
 }
 
+// mostDiscount bounds what is taken off an actor's own size because its kind's wakes have needed less. Its request may touch all
+// that it has, and a few such wakes at once must not take the node far past its bound. It is a judgement.
+const mostDiscount = 32 << 20
+
 // size is what an actor held when it was last observed.
 type size struct {
 	bytes     int64
@@ -44,7 +48,7 @@ func (s *Sizes[K]) observe(k K, kind string, latest size) {
 // and not all that the actor came to hold in its boot, or in many requests.
 func (s *Sizes[K]) ExpectFromPacks(k K, kind string) int64 {
 	if last := s.actors.get(k); last.bytes > 0 && !last.fromPacks {
-		return int64(float64(last.bytes) * cmp.Or(s.shares.get(kind), 1))
+		return max(int64(float64(last.bytes)*cmp.Or(s.shares.get(kind), 1)), last.bytes-mostDiscount)
 	}
 	return s.Expect(k, kind)
 }
