@@ -678,6 +678,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SCH-1](SCH-1.md): A request was delivered without a worker, and then waited for a boot.
 - [SCH-2](SCH-2.md): A guest that loads computes without a worker while its node stalls (open).
 - [SCH-3](SCH-3.md): After light wakes of a template, its large actors were let in with too little RAM.
+- [SBX-14](SBX-14.md): A guest crashed if the host had no descriptor for a process's stub.
 - [SDK-1](SDK-1.md): One upload could run twice, and wipe out a later edit.
 - [SDK-2](SDK-2.md): Over HTTPS, a sandbox's `listSnapshots` was always empty.
 - [SDK-3](SDK-3.md): A token that was made for a long id did not open its sandbox.

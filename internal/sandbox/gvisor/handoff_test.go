@@ -117,7 +117,8 @@ func TestHandoffsOnAnOlderLinux(t *testing.T) {
 	if _, err := exec.LookPath("setarch"); err != nil {
 		skip.Loudly(t, "there is no setarch")
 	}
-	const tests = "^(TestStubThreadsWaitInNotifications|TestNoThreadIsLeftWaiting|TestCPUIDIsAnsweredForEveryThread)$"
+	const tests = "^(TestStubThreadsWaitInNotifications|TestNoThreadIsLeftWaiting|TestCPUIDIsAnsweredForEveryThread|" +
+		"TestAForkWithNoDescriptorForItsStubGetsEAGAIN|TestStubsLeaveDescriptorsForASave)$"
 	if out, err := exec.Command("setarch", "--uname-2.6", os.Args[0], "-test.run", tests).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

@@ -61,6 +61,15 @@ func init() {
 	// map-whole maps a file, and does not touch it.
 	ops["map-whole"] = func(a args) any { return len(mapFile(a[0], unix.PROT_READ)) }
 
+	// hold-files makes files and keeps them open, until that fails.
+	ops["hold-files"] = func(args) any {
+		for i := 0; ; i++ {
+			if _, err := unix.Open(fmt.Sprint("/held-", i), unix.O_RDWR|unix.O_CREAT, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+
 	// read-files reads the files of a folder that are named from one number up to another.
 	ops["read-files"] = func(a args) any {
 		for i := a.int(1); i < a.int(2); i++ {
