@@ -163,6 +163,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [breaking-idle](breaking-idle.md): trying to break lulls, kept connections and the collector's rests.
 - [breaking-upgrades](breaking-upgrades.md): trying to break rolling upgrades, and protobuf between nodes.
 - [breaking-file-sweeps](breaking-file-sweeps.md): trying to break the sweeps of files, and which guests should not have been swept.
+- [breaking-the-handoff](breaking-the-handoff.md): trying to break the direct handoff, cheap starts and late stubs.
 
 ## Security
 
