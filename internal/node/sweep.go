@@ -4,18 +4,10 @@ import "time"
 
 // ReserveForSweep reports whether the node has RAM to spare for loading all of a guest's memory. The caller calls release
 // once that has ended.
-//
-// A full node keeps its RAM filled with sleeping guests, and makes room as the others grow. So the sweeps in progress
-// may always take a sixteenth of it, unless the machine itself is short. That share is a judgement.
 func (n *Node) ReserveForSweep(bytes int64) (release func(), ok bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	free := n.table.Memory() - n.table.Held()
-	room := max(free, n.table.Memory()/16)
-	if n.nearMachinesLimit.Load() {
-		room = free / 2
-	}
-	if n.sweepBytes.Load()+bytes > room {
+	if n.sweepBytes.Load()+bytes > roomForSweeps(n.table.Memory(), n.table.Held(), n.nearMachinesLimit.Load()) {
 		return nil, false
 	}
 	n.sweepBytes.Add(bytes)
@@ -27,6 +19,18 @@ func (n *Node) ReserveForSweep(bytes int64) (release func(), ok bool) {
 type RequestNoter interface {
 	// NoteRequest comes just before the guest is given a request. It does not wait.
 	NoteRequest()
+}
+
+// roomForSweeps returns the RAM that the sweeps in progress may take, when the guests hold so much of their memory.
+//
+// A full node keeps its RAM filled with sleeping guests, and makes room as the others grow. So sweeps may take a sixteenth of
+// it, less whatever the guests already hold beyond it, unless the machine itself is short. That share is a judgement.
+func roomForSweeps(memory, held int64, nearMachinesLimit bool) int64 {
+	free := memory - held
+	if nearMachinesLimit {
+		return free / 2
+	}
+	return max(free, memory/16+min(free, 0))
 }
 
 // PageKeeper is an Instance whose Close can leave the slow freeing of the guest's pages for later.

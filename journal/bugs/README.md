@@ -747,6 +747,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
 - [STS-1](STS-1.md): After a cut, a node took a new lease at once, and then held requests for up to 19 s.
 - [STS-2](STS-2.md): A node that had lost only the store went on taking wakes.
+- [SWM-1](SWM-1.md): A guest that was parked with no image was loaded again at once.
+- [SWM-2](SWM-2.md): A heavy wake waited behind a background fill.
+- [SWM-3](SWM-3.md): Sweeps began however far a node was past its bound.
 - [TOO-1](TOO-1.md): A snapshot of an imported actor lost its memory with the next sandbox build.
 - [TOO-2](TOO-2.md): One rotten bit in a destination's wrapped key lost every backup.
 - [TOO-3](TOO-3.md): After a rebuild, an E2B sandbox ran on past its timeout.
