@@ -21,6 +21,7 @@ The guest works out what its memory should hold from the request alone. Four thr
 
 - It stayed intact through pauses, parkings, a fork, a rewind, a killed node, a hint's fill, a sweep that a save cut short, and a copy with a flipped bit in each 100 KiB.
   Both tests also passed together on one busy core, in 107 s. The saves rewrite enough to compact the packs, but no test asserts that they do.
+  With the planted bug `sweep-skips-the-patches` the first test fails, and with `sweep-trusts-a-raw-frame` the second.
 - Ten such guests on a node of 1 GiB, under a hard limit of 1,100 MiB: the node lived, and nobody was rolled back. In another run with eight, the peak was 800 MiB.
 - With every store server stopped or killed for 15 s, a guest that was parked with no image answered once they were back, with no rollback. A light guest with an image also waited for them.
 - A guest that turned light was swept twice more. From the store, its next four wakes still prefetched 172 to 192 MiB as their working set, and the later ones 7.
