@@ -20,6 +20,9 @@ Scripts that are not kept drove E2B's SDK, on a machine with a load of about 100
 | The same, 5 s after the guest had written a file, stored to a mapped file, computed for 1 s, or printed. | Each counted a rollback, and the next call got `data_loss`. |
 | The same, with a silent handle open. | It counted a rollback too. |
 | A line that was printed after 100 s of batches. | It came 583 ms late. |
+| Lulls of 630 s on three nodes, with and without a handle. | Neither was saved between 30 and 590 s, and each had been saved once by 630 s. |
+| A kill of their node after that. | The handle ended with `data_loss`. The other had no rollback. Both were awake again 36 s later. |
+| A move in a lull, with a handle open. | The handle went on, and the clock was right to within 20 ms. |
 
 ## What broke
 
@@ -38,7 +41,7 @@ A client that waits for a quiet loop of short sleeps waits much longer after the
 
 - The order of concurrent requests. A reused connection counts as queued at once, which is right, since the server has accepted it.
 - The guest agent has no handler that waits after a whole answer, so no call waits behind another on one connection.
-- The collector's rest ends after 4 s whatever comes, and the heap's limit. We did not fill a store beyond the suite's own scenarios.
+- The collector's rest ends after 4 s whatever comes, and the heap's limit. We did not fill a store.
 
 ## Changed tests and promises
 
