@@ -16,6 +16,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // Account is a tenant with its webhook. The admins have one too, for their webhook, and its Tenant is zero.
@@ -70,6 +71,19 @@ func (ts Tenants) Known() Accounts {
 		return *known
 	}
 	return nil
+}
+
+// AwaitPrivilege returns once Known is right about whether an actor's tenant may be privileged.
+func (ts Tenants) AwaitPrivilege(ctx context.Context, id actor.ID) error {
+	for {
+		now, err := ts.Owning(ctx, id)
+		if err != nil || now.Of(id).MayBePrivileged() == ts.Known().Of(id).MayBePrivileged() {
+			return err
+		}
+		if err := wait.Sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
+		}
+	}
 }
 
 // Owning reads the accounts of the tenants that own some actors, and that of the admins.

@@ -2,9 +2,12 @@ package containers
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
@@ -202,4 +205,34 @@ func TestAWithdrawalBindsEveryActorOfATenantAndLosesNothing(t *testing.T) {
 		r.soon(id, everything)
 		rig.Equal(t, "the count of "+id, call(t, r.acme, id, http.MethodPost, ""), "2")
 	}
+}
+
+// With many tenants, a node's copy of them lags. A guest that booted by that copy would lack the privilege until a reboot.
+func TestAStartGoesByWhatItsTenantIsAllowedNow(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRights(t), t.Context()
+	var creating errgroup.Group
+	creating.SetLimit(16)
+	for i := range 500 {
+		creating.Go(func() error {
+			return errorOf(r.admin.CreateTenant(ctx, fmt.Sprint("other", i), client.TenantSettings{}))
+		})
+	}
+	rig.Check(t, creating.Wait())
+
+	// A node shows the first change after a quiet time at once, and gathers the next ones.
+	flip := func(from, to client.Limits) {
+		time.Sleep(time.Second)
+		r.allow(from)
+		r.allow(to)
+	}
+	r.allow(on)
+	rig.Check(t, r.acme.CreateActor(ctx, "acme-a", "strong"))
+	flip(off, on)
+	r.want("just after its tenant was allowed", "acme-a", everything)
+
+	sleep(t, r.acme, "acme-a", client.DropAll)
+	r.allow(off)
+	flip(on, off)
+	r.want("at a wake just after a withdrawal", "acme-a", "")
 }

@@ -1,14 +1,31 @@
 package instance
 
 import (
+	"context"
 	"sync"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 )
 
 // privilegeEvery is how often a privileged guest's tenant is looked at, in the node's own copy. It is a judgement.
 const privilegeEvery = time.Second
+
+// tenantPatience is how long a start waits for that copy to catch up. It is a judgement.
+const tenantPatience = 10 * time.Second
+
+// awaitTenant lets the node's copy of an actor's tenant catch up. A guest that booted by a stale one would stay unprivileged.
+func (rt *Runtime) awaitTenant(ctx context.Context, id actor.ID) {
+	if rt.AwaitPrivilege == nil {
+		return
+	}
+	limited, cancel := context.WithTimeout(ctx, tenantPatience)
+	defer cancel()
+	if err := rt.AwaitPrivilege(limited, id); err != nil && ctx.Err() == nil {
+		rt.Log.Warn("an actor starts by what this node last heard of its tenant", "actor", id, "error", err)
+	}
+}
 
 // privilege keeps a guest privileged exactly while its limits ask for that, and its tenant is allowed it.
 // Every start of an actor passes through here, so no way of making one gets round its tenant.

@@ -42,6 +42,8 @@ type Runtime struct {
 	Log       *slog.Logger
 	// TenantOf returns the tenant that owns an actor, or the zero one. It makes no call. If it is nil, there are no tenants.
 	TenantOf func(actor.ID) actor.Tenant
+	// AwaitPrivilege returns once TenantOf is right about whether an actor may be privileged. It is nil if TenantOf is.
+	AwaitPrivilege func(context.Context, actor.ID) error
 	// NextRound paces the confirms of outbound traffic, as it does in node.Registry. If it is nil, none waits.
 	NextRound func() <-chan struct{}
 	// SpareRAM is the bytes of the guests' RAM that nobody holds. Its owner sets it again and again, and sweeps of files take from it.
@@ -83,6 +85,9 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	spec := rec.Spec(t)
 	askedPrivilege := spec.Privileged
 	allowed := func() bool { return rt.TenantOf == nil || rt.TenantOf(rec.ID).MayBePrivileged() }
+	if askedPrivilege {
+		rt.awaitTenant(ctx, rec.ID)
+	}
 	spec.Privileged = askedPrivilege && allowed()
 	warmOtherwise := warmOnOtherBuild || image.Build() != "" && spec.Privileged != t.Privileged
 	if isNewActor && warmOtherwise {
