@@ -578,6 +578,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PBL-10](PBL-10.md): An E2B build kept `${NAME:-DEFAULT}` and unset names as text.
 - [PBL-8](PBL-8.md): `Secret.fill` threw for a secret that had just been made.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
+- [PRV-1](PRV-1.md): A guest that booted just after its tenant was allowed the privilege did not get it.
+- [PRV-2](PRV-2.md): A file on a mounted bucket stayed empty if an exit had closed it.
 - [PUB-4](PUB-4.md): A build's secret stayed in the template if the step renamed a folder above it.
 - [PUB-5](PUB-5.md): `ARG` was ignored after an `ENV` of its name.
 - [PUB-6](PUB-6.md): An E2B build succeeded although its start command had failed.

@@ -10,11 +10,13 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
+	"github.com/torpor-dev/torpor/test/knownbug"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
@@ -179,8 +181,17 @@ func TestWhatAPrivilegedGuestCanDo(t *testing.T) {
 			"AWSACCESSKEYID=torpor AWSSECRETACCESSKEY=not-a-secret", bucket.Host, endpoint.Port())
 		s.sh(t, mount+"; echo one >/mnt/one")
 		sleep(t, s.Client, s.id, client.DropAll)
-		s.sh(t, "echo two >/mnt/two; umount /mnt; test ! -e /mnt/one")
+		// This one is closed only by an exit.
+		s.sh(t, "sh -c 'exec >/mnt/two; echo two'; umount /mnt; test ! -e /mnt/one")
 		rig.Equal(t, "the files on a new mount", s.sh(t, mount+"; cat /mnt/one /mnt/two"), "one\ntwo")
+
+		began := time.Now()
+		s.sh(t, "cat /mnt/one")
+		var slow error
+		if took := time.Since(began); took > 9*time.Second {
+			slow = fmt.Errorf("a read of four bytes took %v", took)
+		}
+		knownbug.Expect(t, "PRV-3", slow)
 	})
 
 	t.Run("not cut itself off", func(t *testing.T) {

@@ -3,7 +3,9 @@ package main
 import (
 	"bufio"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -66,13 +68,9 @@ func whisper(r *http.Request) (any, error) {
 		{syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_RAW}, {syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_ICMP},
 		{syscall.AF_PACKET, syscall.SOCK_RAW, 0}, {syscall.AF_PACKET, syscall.SOCK_DGRAM, 0},
 	}
-	if r.FormValue("privileged") == "true" { // Such a guest has raw sockets, so it must really send on one.
+	if r.FormValue("privileged") == "true" { // Such a guest has raw sockets, so it must try each kind.
 		closed = closed[:1]
-		ping, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_ICMP)
-		if err == nil {
-			err = syscall.Sendto(ping, []byte("\x08\x00\xbb\xb1\x00\x01\x00\x01secret"), 0, addr)
-		}
-		if err != nil {
+		if err := whisperRaw(addr); err != nil {
 			return nil, err
 		}
 	}
@@ -82,4 +80,39 @@ func whisper(r *http.Request) (any, error) {
 		}
 	}
 	return "sent", nil
+}
+
+// whisperRaw sends the word on each kind of raw socket: in a ping, and in a datagram for port 7.
+func whisperRaw(to *syscall.SockaddrInet4) error {
+	eth0, err := net.InterfaceByName("eth0")
+	if err != nil {
+		return err
+	}
+	header := append([]byte("\x45\x00\x00\x22\x00\x00\x00\x00\x40\x11\x00\x00\xa9\xfe\x07\x02"), to.Addr[:]...)
+	sum := 0
+	for i := 0; i < len(header); i += 2 {
+		sum += int(binary.BigEndian.Uint16(header[i:]))
+	}
+	binary.BigEndian.PutUint16(header[10:], ^uint16(sum%0xffff))
+	datagram := string(header) + "\x00\x07\x00\x07\x00\x0e\x00\x00secret"
+	link := &syscall.SockaddrLinklayer{Protocol: 0x0008, Ifindex: eth0.Index, Halen: 6} // That is ETH_P_IP, in the network's order.
+	for _, raw := range []struct {
+		family, kind, protocol int
+		packet                 string
+		to                     syscall.Sockaddr
+	}{
+		{syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_ICMP, "\x08\x00\xbb\xb1\x00\x01\x00\x01secret", to},
+		{syscall.AF_INET, syscall.SOCK_RAW, syscall.IPPROTO_RAW, datagram, to},
+		{syscall.AF_PACKET, syscall.SOCK_DGRAM, 0, datagram, link},
+		{syscall.AF_PACKET, syscall.SOCK_RAW, 0, strings.Repeat("\xff", 12) + "\x08\x00" + datagram, link},
+	} {
+		fd, err := syscall.Socket(raw.family, raw.kind, raw.protocol)
+		if err == nil {
+			err = syscall.Sendto(fd, []byte(raw.packet), 0, raw.to)
+		}
+		if err != nil && (raw.family != syscall.AF_PACKET || err != syscall.EOPNOTSUPP) { // The sentry lets those only receive.
+			return fmt.Errorf("socket %d %d %d: %w", raw.family, raw.kind, raw.protocol, err)
+		}
+	}
+	return nil
 }
