@@ -14,7 +14,7 @@ Docker held everywhere. A mounted bucket lost data, and a guest could boot by a 
 | [PRV-1](bugs/PRV-1.md): a boot just after a tenant was allowed stayed unprivileged. That could also fail a test by chance. | fixed |
 | [PRV-2](bugs/PRV-2.md): a file that an exit closed never reached its bucket. | fixed |
 | The example's `up.sh` waited for ever if `dockerd` had failed, as it does under an older guest agent. | It now prints the log and fails. |
-| PRV-3: each read of a file through `s3fs` takes 10.0 to 10.2 s. | open |
+| PRV-3: a read of a file through `s3fs` takes 10.0 to 10.2 s. One repeated read did not. | open |
 
 PRV-3 is a circle. `s3fs` syncs a scratch file, so its next outbound bytes wait for a checkpoint. The save waits for the FUSE call, for 5 s in the stop and 5 s in the freeze, and that call waits for those bytes.
 With `-o tmpdir=/dev/shm`, two reads took 40 ms. We first blamed the bucket's server, which answered the host in 15 ms.

@@ -19,7 +19,7 @@ A process that has `/dev/fuse` open does not, since it might wait for itself. A 
 
     go test ./test -run TestAnExitAndADupFlushAFUSEFile
 
-`TestWhatAPrivilegedGuestCanDo` also has an exit close a file of a real `s3fs`.
+`TestWhatAPrivilegedGuestCanDo` also has an exit close a file of a real `s3fs`. Neither was run without the patch: the loss was seen by hand.
 
 ## Cost
 

@@ -183,13 +183,11 @@ func TestWhatAPrivilegedGuestCanDo(t *testing.T) {
 		sleep(t, s.Client, s.id, client.DropAll)
 		// This one is closed only by an exit.
 		s.sh(t, "sh -c 'exec >/mnt/two; echo two'; umount /mnt; test ! -e /mnt/one")
-		rig.Equal(t, "the files on a new mount", s.sh(t, mount+"; cat /mnt/one /mnt/two"), "one\ntwo")
-
 		began := time.Now()
-		s.sh(t, "cat /mnt/one")
+		rig.Equal(t, "the files on a new mount", s.sh(t, mount+"; cat /mnt/one /mnt/two"), "one\ntwo")
 		var slow error
 		if took := time.Since(began); took > 9*time.Second {
-			slow = fmt.Errorf("a read of four bytes took %v", took)
+			slow = fmt.Errorf("a mount and two small reads took %v", took)
 		}
 		knownbug.Expect(t, "PRV-3", slow)
 	})
