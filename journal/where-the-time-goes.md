@@ -102,3 +102,8 @@ Every other answer and byte was right, and the checker had no objection to eithe
 The catalog's writer gave up its place eight times, as slow. Nodes logged 34,000 times that a store server was silent, nearly all in the fill and the storm, and a quarter of them on that one server.
 
 We played no stall and no loss. The `--node` run was interrupted as it deleted its actors, after its audit.
+
+## Again, after the sweep and the direct handoff
+
+**The questions,** written before the runs. Do sweeps shorten a real-size wake on machines with disks of their own, and on AMD processors, where the direct handoff has never run?
+And at the full count, do the cheaper system calls, the loading stage and the heap's room keep the storm from taking the cluster down? The sizes are the same as before.
