@@ -107,3 +107,61 @@ We played no stall and no loss. The `--node` run was interrupted as it deleted i
 
 **The questions,** written before the runs. Do sweeps shorten a real-size wake on machines with disks of their own, and on AMD processors, where the direct handoff has never run?
 And at the full count, do the cheaper system calls, the loading stage and the heap's room keep the storm from taking the cluster down? The sizes are the same as before.
+
+**The tail moved at both sizes, and neither meets 500 ms.** Each load was played once.
+
+### The real size
+
+Both builds ran on the same eight servers, the new one (af1b5d9d) first. These hosts were busier than the first run's, and stole 4 to 12% of the time.
+
+| ms | `--scatter`, fb5f72e0 | new | `--node`, fb5f72e0 | new |
+|---|---|---|---|---|
+| **p50; p90; p99** | 464; 1,077; 6,624 | **417; 690; 1,001** | 906; 2,139; 4,490 | **493; 728; 1,100** |
+| the limit | 90 | 90 | 135; 305 with a collection | 135; 305 |
+| first wakes: p50; worst | 1,036; 3,016 | 521; 1,295 | 1,920; 2,766 | 671; 1,480 |
+| a typical wake; the slowest 1%: before the guest | 88; 186 | 109; 229 | 132; 284 | 83; 79 |
+| the guest's work and faults | 361; 4,520 | 291; 883 | 746; 5,166 | 393; 1,172 |
+| the gate, hops and retries | 19; 4,709 | 19; 24 | 30; 5,415 | 18; 18 |
+| faults of memory; of files | 1,222; 145 | 133; 139 | 838; 144 | 65; 133 |
+| MB fetched | 57 | 471 | 197 | 479 |
+| a pause, p50 | 233 | 309 | 524 | 469 |
+| the servers' time: computing; stolen; idle | 11%; 6%; 83% | 16%; 8%; 74% | 22%; 12%; 65% | 23%; 4%; 72% |
+| seconds to read every byte of the 12 | over 112 | 32 | 70 | 38 |
+
+**The old build did better than either on the first run's quieter hosts,** with a p99 of 625 for `--scatter`. So a sweep is surer than 1,200 faults on a disturbed machine, and these runs do not show that it is quicker on a calm one.
+Our time limit cut the old build's audit of `--scatter` short by three actors. No answer was wrong.
+
+### The full count
+
+This was commit aaff312d. **Its machines were of a newer model than the first run's** (family 25, model 17 against 1), though their hosts stole more. So the code's part of the gain is not known.
+
+| ms | steady, 432 a second | steady, 720 | the storm's bystanders | the storm |
+|---|---|---|---|---|
+| unserved | 0 | 0 | 0 | 0 |
+| **p50; p99** | 134; 1,200 | 199; 2,076 | 426; 6,052 | 1,007; 21,018 |
+| the same before | 144; 1,227 | 347; 3,708 | 3,747; 23,570 | 25,878; never |
+| servers' own p99: half, 90%, last | 967; 1,932; 11,520 | 1,891; 2,803; 5,447 | 5,681; 9,324; 19,001 | 16,789; 25,412; 51,105 |
+| a typical request; the slowest 1%: in a queue | 19; 315 | 28; 340 | 59; 1,902 | 146; 476 |
+| the registry and the restore | 26; 106 | 49; 55 | 79; 171 | 137; 241 |
+| the guest's work and faults | 35; 135 | 52; 89 | 108; 285 | 248; 2,379 |
+| stalled in its hold | 29; **1,333** | 48; **3,116** | 149; **5,640** | 438; **22,738** |
+| the gate, hops and retries | 25; 236 | 23; 61 | 33; 1,133 | 45; 104 |
+| the better 90% of the servers: sandboxes; the node; the store | 33%; 8%; 5% | 48%; 12%; 3% | 55%; 18%; 4% | |
+| the tunnel; stolen; idle | 2%; 12%; 40% | 2%; 8%; 27% | 3%; 7%; 12% | |
+| the disk is busy; some task waits for a processor | 15%; 20% | 7%; 35% | 9%; 58% | |
+
+The servers gave their last answers of the storm after 61, 68 and 93 s (half, 90%, last), against 97, 103 and 125. The clients had filled after 236, 247 and 247 s, which is slower than before, and audited after 89, 103 and 103.
+Go's collector took 13% of the node's time, from 25%, for 60 MB more of heap. The two nodes whose counters we read had made no sweep.
+
+At 432 a second we also stalled one server for 15 s, and lost another. Their actors waited up to 4.6 s, four requests were `interrupted`, and other actors' p99 was 967 and 903.
+**None of 384,745 answers was wrong, every byte was right, and the checker had no objection to either load.** There were 22 rollbacks. The runs cost 21 and 258 core-hours.
+
+## What stands in the way
+
+| | the measurement | the lead |
+|---|---|---|
+| Long requests share a server's cores while others idle | The stall in the hold is 63 to 88% of the slowest 1%'s time, with 12 to 40% of all cores idle | A node that is short of processors should decline wakes. With two workers for each core, no rule within one node can do it |
+| A storm's guests starve | Their slowest 1% stood still for 23 s, in holds of 3 s | The idle class has no floor |
+| A sweep takes 290 to 390 ms on idle machines | It fetches 475 MB, and the disk is busy for 8% of the time | Fetch less, or begin during the queue, the lease and the restore, which take 80 to 110 ms first |
+| Files are still read one by one | 135 faults of files in each real-size wake | Read a request's cold files together |
+| Nodes take servers for silent under load | 67,000 such lines in the second run's logs | We have not looked at what each costs |
