@@ -111,3 +111,15 @@ A model that wrote none of these changes read them against 2e0e3233.
 | `model/model_test.go` | As strict. The same two checks became functions. The hash table starts smaller, and a search that is not complete still fails. |
 | `fleet/fleet.go`, `fleet/faults.go` | As strict. The old faults strike the same nodes, and five are new. Of `fleet.go` we read only the lines that went, which were set-up. |
 | `share_test.go` | It lost a known bug's mark, and keeps its bound. It now compares two tenants, where it compared two tokens for prefixes. |
+
+## Sweeps, keepalives, raw sockets and the bucket
+
+A model that wrote none of these changes read them against af1b5d9d. It ran none for this reading.
+
+| test | verdict |
+|---|---|
+| `TestASweepReadsLongStretchesAndAppliesPatches` | As strict. It has the same seed, data and checks. Fake time only keeps a loaded machine from running out the sweep's timeout. |
+| `TestASweepDoesNotWaitForPatches` | As strict. The patches are still held back until 100 pages have come, so a sweep that waits for them still never ends. |
+| `TestKeepalivesAreNoTraffic` | A little looser. Any 100 ms of quiet in a minute now passes, where the first 100 ms had to be quiet. It catches a count of every keepalive, but not of the first few, and a stall could hide a count of only their answers. The check of the clock is new. |
+| `test/attack`, `whisper` | Stricter. The same ping must still be sent, and three more kinds of raw socket are tried. The two packet sockets may be refused, and then prove only that. |
+| `test/containers`, the bucket | Stricter. An exit now closes the second file, and the first is written as before. The mark of PRV-3 covers only the new bound on time, so wrong contents still fail. |
