@@ -25,9 +25,9 @@ A star marks a steal of 2% or more, or a sync of 250 or more. CPU time and bytes
 | a first wake of `--scatter`, p50 | 2,508, 2,581, 2,144 | 483, 686, 684 | 400 | missed |
 | a first wake of `--node`, p50 | 1,740\*, 1,759, 2,139 | 1,223\*, 865, 1,064\* | 400 | missed |
 | MiB that a light wake fetches | 45, 45, 45 | 44, 44, 44 | no more | met |
-| `thrash` at 75%, p99 | [see below](#thrash-alone) | 150, 152, 164 | 200 | met |
+| `thrash` at 75%, p99 | 480, 311, 982 | 150, 152, 164 | 200 | met |
 | `thrash` at 90%, p99 | not measured | 167, 165, 174 | 500 | met |
-| `thrash`, the worst of 120 first wakes | see below | 333, 279, 387 | a p99 of 500 | met |
+| `thrash`, the worst of 120 first wakes | 3,351, 2,655, 2,948 | 333, 279, 387 | a p99 of 500 | met |
 
 These have no usable figure: `packed`, `packed --varied`, a killed node, every storm, goodput at 150% and 200%, one core for each worker, `workspace` and its crowd, `agents`,
 reading all of an actor, stock gVisor, and links capped at 10 and 1 Gbit/s.
@@ -75,7 +75,7 @@ To fit an hour, **`full` and `full --node` ran side by side, on one disk and all
 
 ## thrash, alone
 
-*New* is a813b5fa. One node had four workers, 120 actors and 8 cores. Each run checked 982 answers, its audit was whole, and no time was stolen.
+*New* is a813b5fa. One node had four workers, 120 actors and 8 cores. Each new run checked 982 answers, and its audit was whole. A time limit cut the old runs' audits short. No time was stolen.
 
 | run, step | latency | floor | answers a second, of the floor's | CPU, with a hold of 500 | MiB fetched, stored | slowest sync |
 |---|---|---|---|---|---|---|
@@ -88,9 +88,16 @@ To fit an hour, **`full` and `full --node` ran side by side, on one disk and all
 | new 3, first lap | 198 / 387 | 31 | 5.8 of 5.9 | 832 | 2, 4.4 | 4 |
 | new 3, 75% | 135 / 164 / 165 | 31 | 5.9 of 5.9 | 784 | 6, 5.0 | 16 |
 | new 3, 90% | 134 / 174 / 228 | 31 | 7.2 of 7.2 | 744 | 7, 6.3 | 6 |
+| old 1, first lap | 2,250 / 3,351 | 22 | 5.0 of 5.9 | 818 | 0, 4.4 | 10 |
+| old 1, 75% | 166 / 480 / 651 | 22 | 5.9 of 5.9 | 783 | 0, 5.0 | 13 |
+| old 2, first lap | 1,400 / 2,655 | 27 | 5.2 of 5.9 | 820 | 0, 4.4 | 8 |
+| old 2, 75% | 151 / 311 / 389 | 27 | 5.9 of 5.9 | 759 | 0, 5.0 | 9 |
+| old 3, first lap | 1,821 / 2,948 | 23 | 5.2 of 5.9 | 781 | 0, 4.4 | 10 |
+| old 3, 75% | 444 / 982 / 1,041 | 23 | 5.8 of 5.9 | 814 | 0, 5.0 | 13 |
 
 **These runs were not in turn with the old build.** We called `run.sh` from the old checkout, whose benchmark has no `--short`, so its three runs failed at once.
-[Earlier](baseline-of-format-9.md), alone on 32 cores, b213b34e had a p99 of 2,382 to 2,658 at 75%, and b6007c81 had 387 to 855. So part of the gain is older than the work on speed.
+The old rows are from a quarter of an hour later, on another machine of the same kind, with `--loads 0.75`.
+[Earlier](baseline-of-format-9.md), alone on 32 cores, b213b34e had a p99 of 2,382 to 2,658 at 75%, and b6007c81 had 387 to 855. So the old build's figure varies eightfold between occasions, and that earlier gain is in doubt.
 
 ## Four crowds at once, which spoiled each other
 
