@@ -6,7 +6,7 @@ Someone who wrote none of it looked for ways to break [the catalog](catalog.md),
 Five suspicions were proved with a test, and mended. The worst lost a durable write in silence, when the registry's members were put back to old disks under running nodes.
 The rest stopped the catalog or locked an operator out. All times here are from an overloaded machine.
 
-    go test ./internal/daemon/catalog ./internal/registry -run 'GivesWay|LongBacklog|ByItsHistory|MarkThatHasFallen'
+    go test ./internal/catalog ./internal/registry -run 'GivesWay|LongBacklog|ByItsHistory|MarkThatHasFallen'
     go test ./test -run 'RunningNodesRefuse|HaveMoved|CannotBegin'
 
 The catalog is the store's copy of the registry, and one node at a time is its *writer*. The *mark* is the registry's revision up to which the catalog has every change.

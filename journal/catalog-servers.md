@@ -6,7 +6,7 @@ Three dead store servers could stop every answer, every start of a node and ever
 Now a named set of five keeps the store's objects, a put waits for the quickest three, and the writer replaces those that fail.
 The set's name is in the store, and not in the registry. Each put costs one more round trip, and five copies in place of three.
 
-    go test ./internal/daemon/catalog -run OutlivesItsServers -v -servers 100 -rounds 6
+    go test ./internal/catalog -run OutlivesItsServers -v -servers 100 -rounds 6
     go test ./test/model -run WhileTheSetMoves
 
 ## The problem

@@ -6,7 +6,7 @@ The store keeps a copy of the registry, as a snapshot and a log of segments, and
 An old or lost registry is rebuilt from it with no backup, and without reading a pack: 73 s for 2,000,000 actors, on an overloaded machine.
 It adds 7 to 8 ms to a pause or a durable answer on one node, and 20 to 30 ms on three, on that same machine.
 
-    go test ./internal/daemon/catalog                    # add -seeds 50 -steps 2000 for a longer run against the simple model
+    go test ./internal/catalog                    # add -seeds 50 -steps 2000 for a longer run against the simple model
     go test ./test -run 'Rebuil|CatchesUp|Catalog|SecondNode'
     journal/catalog/measure.py                    # see its first lines
 

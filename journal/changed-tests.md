@@ -98,7 +98,7 @@ Another model, which wrote none of these changes, read every difference. No test
 | `storecheck/scope_test.go` and `store_retire_test.go` | A missing pack always fails a retirement, and one that would stop all saves must wait. | Stricter. |
 | `schedule/storms_test.go`, after the starved `crash-in-move` failed | It has two more tests. The mend is in the product, and the scenario is unchanged. | Yes. |
 | `layering_test.go` | The daemon may import `admin/storecheck`. | Looser, by design. |
-| The others | They follow new names and arguments, or have more cases. All of `daemon/upkeep`'s tests are new. | Yes. |
+| The others | They follow new names and arguments, or have more cases. All of `service/upkeep`'s tests are new. | Yes. |
 
 ## Files that no earlier reading names
 

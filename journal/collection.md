@@ -6,7 +6,7 @@ Every checkpoint leaves dead packs in the store, and deleting a live one would l
 So the transaction that makes garbage also writes a note of it, and any node deletes what the notes name. The scrubber finds what they miss.
 Most garbage goes within a second or two, with no locks, and a sleeping actor causes no notes.
 
-    go test ./internal/daemon/gc
+    go test ./internal/service/gc
 
 ## The problem
 

@@ -6,7 +6,7 @@
 Until an operator had retired every dead server, no read could say "not found", and the collector needs that answer.
 Now the nodes share a check, a retirement reads in full only its server's groups, and the cluster retires a dead server in three steps, of which two can be undone.
 
-    go test ./internal/daemon/upkeep
+    go test ./internal/service/upkeep
     make test-many-servers
 
 ## When may a read do without a server's word?

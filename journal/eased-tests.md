@@ -29,7 +29,7 @@ The last column is by a model that wrote none of these changes, and rests on rea
 | KE-47 | The round `kill-loaded-node-under-idle-work` plays it under the load too. | One run: the rule held for 5 lost ticks. | **As strict.** The same round meets the load again. A loaded node that wakes none of its guests adds no case to the rule. |
 | KE-48 | The round `silent-nodes-under-load` has `silent-node-is-not-given-up-too-early` judge three silences under the load. **Not done:** no long run has counted wrong verdicts, and W14 and the sleeper's test are unchanged. | One run: the rule held. | **Partly.** A verdict before two fifths of a lease is now judged under load. Nothing else has changed. |
 | KE-49 | **Not undone.** No run has had all rounds on one cluster, and the cause of the growth is not known. | None. | **Not.** |
-| KE-50 | **The product is fixed** ([KB-19](bugs/KB-19.md)). The case of two fast clocks is in `internal/daemon/timer/fast_clock_test.go`, with no mark. | It fails without the fix, by the review in that entry. | **As strict** for clocks that are set forward while their nodes run, though the step is pretended. A step while they are down looks like an outage, and has no test. |
+| KE-50 | **The product is fixed** ([KB-19](bugs/KB-19.md)). The case of two fast clocks is in `internal/service/timer/fast_clock_test.go`, with no mark. | It fails without the fix, by the review in that entry. | **As strict** for clocks that are set forward while their nodes run, though the step is pretended. A step while they are down looks like an outage, and has no test. |
 | KE-51 | **The product is fixed** ([KE-51](bugs/KE-51.md)). `TestAGivenFaultIsOvertaken` holds a known page, for which eight threads wait. That entry says why the twentieth fault was the wrong one to hold. | 20 of 20 passed on two processors. | **As strict** in its result: a stall fails it, and it wants a whole heap read meanwhile. It waits longer than the old 10 s. |
 | KE-52 | **Not undone.** It needs a real run on several machines, and we had one machine. | None. | **Not.** |
 | KE-53 | `TestWithLogs` plays 58 of the router's fault tests again with real keepers. There a fence is a lost lease, a seal and a reaping. It leaves out the tests that stall the catalog, most that look for a hold in the record, and those of stops, drains and overdue saves. `make test-strict` gives a client's last bytes the old 1.5 s. | Its first three drafts hung by faults of the rig. The fourth failed 1 of 6, since the rig did not repeat a reaping that met a change of log. The fifth failed 1 of 9: an old build's test waited in vain for a hold in the record. Without that test, 3 of 3 passed. It is back: see below. The strict last bytes passed once. | **Partly.** The tests that run with logs keep all their assertions, but others run only without. `make test` gives the last bytes more than 1.5 s. |
@@ -94,7 +94,7 @@ A model that wrote none of them read each of these files' changes, up to 012bf56
 | `test/durable/idle_work_test.go`, `test/agent/ssh_test.go` | Their steps moved into functions. | **As strict,** with more cases. |
 | `internal/auth/vault/vault_test.go` | It follows `Fill`, which now returns the secrets. | **As strict,** with two more cases. |
 | `internal/policy/schedule/storms_test.go` | A test that demanded [KD-57](bugs/KD-57.md). | **Stricter.** It wants the exact order of sixteen wakes. |
-| `internal/daemon/timer/fast_clock_test.go` | Its table has another column. | **Stricter,** by one case. |
+| `internal/service/timer/fast_clock_test.go` | Its table has another column. | **Stricter,** by one case. |
 
 ## Tests that a busy machine could have broken
 

@@ -5,7 +5,7 @@
 Five values in a context set the store's quorums, so any call that inherited one silently got another guarantee. `registry.Registry` had over 140 exported methods.
 A caller now names a `store.Quorum`, and each subject of the registry has its own type. No behaviour was meant to change, and nothing was timed.
 
-    go test ./internal/daemon/catalog ./internal/storage/store/replica ./internal/registry
+    go test ./internal/catalog ./internal/storage/store/replica ./internal/registry
 
 ## Quorums
 

@@ -6,7 +6,7 @@ A fork shares its source's packs, so the collector must know when no descendant 
 Each fork or snapshot therefore has a *pin* in the registry, which lists the packs that it borrowed, and is indexed by their owners.
 A fork of a sleeping actor of 1,424 MiB takes 10 ms and stores nothing. Actors that never fork pay nothing.
 
-    go test ./internal/daemon/gc -run Fork
+    go test ./internal/service/gc -run Fork
     go test ./test -run TestForksWhileNodesDie
 
 The first lines of [fork_cost_test.go](forks/fork_cost_test.go) and [pin_cost_test.go](forks/pin_cost_test.go) say how to repeat the tables.
@@ -112,7 +112,7 @@ Those bytes were measured in a backup. The program now counts every key and valu
 
 ## How it is tested
 
-The tests of `internal/daemon/gc` play random histories over the real registry, checkpoint engine and collector, beside a simple model. One kind compares the store with the exact set of
+The tests of `internal/service/gc` play random histories over the real registry, checkpoint engine and collector, beside a simple model. One kind compares the store with the exact set of
 packs that should be there. Others race three collectors and the scrubber, or restored a backup (they now rebuild the registry). 80 histories of 300 steps passed (`-fork-seeds 20 -fork-steps 300`).
 
 We then took out 21 guards of the code, one at a time. The random histories missed both that protect a built template from its snapshots, since some snapshot

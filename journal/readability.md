@@ -25,7 +25,7 @@ The commit is the one that `git log --grep=regroup` finds. It touched 856 files,
 | `lease` | `policy/ownership` |
 | `guest` | `node/instance` |
 | `wire` | `sandbox/network` |
-| `collect` | `daemon/gc` |
+| `collect` | `service/gc` |
 | `volume/relay` | `sandbox/volume/fusefile` |
 
 Those are seven of the new names. Two imports ran against the table. So the API now gets `CheckLimits` through its `Config`, and the error for a missing pack moved to `actor`.

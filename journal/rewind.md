@@ -6,7 +6,7 @@ To go back to a snapshot, a user had to make a new actor, with another id, other
 A rewind is now a reboot whose checkpoint takes the snapshot's index. It copies no page, and actors that never rewind pay nothing on any request or save.
 It ends the rule that a head never names a pack which it has dropped, so the collector has one more check.
 
-    go test ./test/backup -run Rewind && go test ./internal/daemon/gc -run Rewind
+    go test ./test/backup -run Rewind && go test ./internal/service/gc -run Rewind
 
 ## Who takes the step
 

@@ -6,7 +6,7 @@ An E2B sandbox was deleted when one node's wall clock passed a time that another
 Now the deletion also waits for a service clock: a counter in the registry that two nodes must advance, and that stops in an outage.
 It costs up to 12 small writes a second, and only while a sandbox exists.
 
-    go test ./internal/daemon/timer
+    go test ./internal/service/timer
     go test ./test -run TestAnOutageDoesNotCountTowardsASandboxsTimeout
 
 ## The problem

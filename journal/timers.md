@@ -6,7 +6,7 @@ A guest can ask to be woken at a time. Its timer must survive crashes and rollba
 The registry keeps each actor's timers. A timer is added before the checkpoint that knows of it, and removed only after the checkpoint that has forgotten it.
 So a crash can fire a timer needlessly, but never loses one. An answer that sets a timer waits for a save.
 
-    go test ./internal/daemon/timer
+    go test ./internal/service/timer
     go test ./test -run Timer
 
 ## The problem

@@ -4,5 +4,5 @@ MANY_SERVERS ?= -servers 100 -rounds 4 -fault-seed 1
 
 .PHONY: test-many-servers
 test-many-servers: bin/weed
-	go test -count 1 -v -timeout 30m ./internal/daemon/upkeep -run GoesOnWhileServersAreDown $(MANY_SERVERS)
-	go test -count 1 -v -timeout 30m ./internal/daemon/catalog -run OutlivesItsServers $(MANY_SERVERS)
+	go test -count 1 -v -timeout 30m ./internal/service/upkeep -run GoesOnWhileServersAreDown $(MANY_SERVERS)
+	go test -count 1 -v -timeout 30m ./internal/catalog -run OutlivesItsServers $(MANY_SERVERS)

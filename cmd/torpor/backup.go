@@ -17,7 +17,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/console"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/daemon/backup"
+	"github.com/torpor-dev/torpor/internal/backup"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"

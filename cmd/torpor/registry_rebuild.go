@@ -17,7 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"

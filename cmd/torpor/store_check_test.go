@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/daemon/catalog"
-	"github.com/torpor-dev/torpor/internal/daemon/upkeep"
+	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/service/upkeep"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"

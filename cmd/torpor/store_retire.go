@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/daemon/upkeep"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/service/upkeep"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )

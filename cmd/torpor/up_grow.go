@@ -9,8 +9,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/daemon/backup"
-	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/backup"
+	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/daemon/cooling"
-	"github.com/torpor-dev/torpor/internal/daemon/gc"
+	"github.com/torpor-dev/torpor/internal/service/cooling"
+	"github.com/torpor-dev/torpor/internal/service/gc"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/torpor-dev/torpor/internal/daemon/cooling"
+	"github.com/torpor-dev/torpor/internal/service/cooling"
 )
 
 // crashPoint lets a fault test kill the node at an exact step of a save, of a move between rungs, or of a move to the cold tier.

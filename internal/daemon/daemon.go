@@ -4,7 +4,7 @@
 // which runs in the opposite order. startup.go has the main steps, and drain.go has the way a node stops.
 // memory.go divides the node's RAM among its parts, which also sets the number of spare sandboxes.
 //
-// It and the packages below it may import every group but admin and lab.
+// It may import every group but admin and lab.
 package daemon
 
 import (
@@ -26,7 +26,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
-	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/node"
 	"github.com/torpor-dev/torpor/internal/node/instance"

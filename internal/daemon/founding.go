@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 )
 

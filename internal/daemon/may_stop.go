@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/daemon/upkeep"
+	"github.com/torpor-dev/torpor/internal/service/upkeep"
 )
 
 // mayStop examines every process, and returns the reasons why a machine or a zone may not stop now.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/daemon/catalog"
-	"github.com/torpor-dev/torpor/internal/daemon/gc"
+	"github.com/torpor-dev/torpor/internal/catalog"
+	"github.com/torpor-dev/torpor/internal/service/gc"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"

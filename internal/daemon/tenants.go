@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/daemon/webhook"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/service/webhook"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 

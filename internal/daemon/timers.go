@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/daemon/timer"
+	"github.com/torpor-dev/torpor/internal/service/timer"
 )
 
 // startTimers takes on this node's share of firing timers.

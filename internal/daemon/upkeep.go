@@ -12,10 +12,10 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
-	"github.com/torpor-dev/torpor/internal/daemon/upkeep"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/service/upkeep"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"

@@ -49,8 +49,11 @@ var groups = []group{
 		"router", "node/peer", "registry", "template", "auth", "policy", "telemetry", "support/wait", "support/textfile", "agent/protocol",
 		"builder", "client",
 	}},
+	{"catalog", []string{"registry", "storage", "support"}},
+	{"backup", []string{"catalog", "registry", "storage", "router", "node/peer", "auth", "policy", "telemetry", "support"}},
+	{"service", []string{"catalog", "registry", "storage", "router", "node/peer", "admin/storecheck", "auth", "policy", "support"}},
 	{"daemon", []string{
-		"nodelog", "admin/storecheck",
+		"nodelog", "admin/storecheck", "catalog", "backup", "service",
 		"gateway", "router", "node", "sandbox", "storage", "registry", "template", "telemetry", "policy", "auth", "support", "agent/protocol",
 		"builder", "client",
 	}},
@@ -88,7 +91,9 @@ func TestLayering(t *testing.T) {
 // These rules are stricter than those of the groups, and they also count what a package imports through others.
 func TestFinerLayering(t *testing.T) {
 	var (
-		above    = []string{"node", "router", "policy/mailbox", "policy/placement", "daemon", "admin/localcluster", "client"}
+		above = []string{
+			"node", "router", "policy/mailbox", "policy/placement", "daemon", "catalog", "backup", "service", "admin/localcluster", "client",
+		}
 		deciders = []string{"policy/lifecycle", "policy/mailbox", "policy/placement", "policy/schedule"}
 	)
 	rules := []struct {
@@ -144,7 +149,7 @@ func TestFinerLayering(t *testing.T) {
 		{
 			why:   "`torpor up` knows a cluster only as processes",
 			from:  []string{"admin/localcluster"},
-			never: []string{"sandbox", "daemon", "node", "router", "registry"},
+			never: []string{"sandbox", "daemon", "catalog", "backup", "service", "node", "router", "registry"},
 		},
 	}
 	all := packages(t)

@@ -9,7 +9,7 @@ import (
 )
 
 // This file puts an actor to sleep in the middle of its work, and sees that it is woken again.
-// policy/lifecycle/background.go makes the decisions, and daemon/timer/wake.go does the waking.
+// policy/lifecycle/background.go makes the decisions, and service/timer/wake.go does the waking.
 //
 // No checkpoint that has work left is committed before the actor has a wake timer. So the work goes on even if this node dies.
 // After the release, the node sets that timer to the exact time, or removes it.

@@ -11,7 +11,7 @@ import (
 // So no node and no router ever has the only copy, and a pause of the sleeping actor ends the hold by one write.
 //
 // The node has the actor woken at once, or the router does if it is moving the actor. In case they are lost,
-// the actor gets a timer in the registry before the release, which daemon/timer/wake.go fires.
+// the actor gets a timer in the registry before the release, which service/timer/wake.go fires.
 
 // These times are judgements.
 const (

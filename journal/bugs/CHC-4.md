@@ -14,7 +14,7 @@ Those writers now keep calling their registry, as a node does for its lease. The
 
 ## Test
 
-    go test ./internal/daemon/catalog -run TestALateSegmentStaysOutOfTheEraOfTheClustersCopy
+    go test ./internal/catalog -run TestALateSegmentStaysOutOfTheEraOfTheClustersCopy
 
 With a sleep of 12 s in its middle, it failed twice of twice before, and now passes. It still fails if the writer does not look for the tenure.
 

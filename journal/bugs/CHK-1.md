@@ -21,7 +21,7 @@ A put that fails if the name is taken would not have kept the note of one incarn
 
 ## Test
 
-    go test ./internal/daemon/gc -run 'TestTwoIncarnationsWithOneFenceOverwriteNothing|TestTheGarbageOfAnIncarnationIsNot'
+    go test ./internal/service/gc -run 'TestTwoIncarnationsWithOneFenceOverwriteNothing|TestTheGarbageOfAnIncarnationIsNot'
     go test ./internal/router -run TestEachIncarnationNamesItsPacksWithANonceOfItsOwn
     go test ./test/scripts -run TestAnOldRegistryOverwritesNoPack
 

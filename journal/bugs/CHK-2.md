@@ -23,7 +23,7 @@ Two rules, each of which is enough for this case.
 
 ## Test
 
-    go test ./internal/daemon/gc -run 'TestANodeThatKnewTheRealRegistryCollectsNothingFromAnOldOne|TestADeletionNeedsTheStoresWord'
+    go test ./internal/service/gc -run 'TestANodeThatKnewTheRealRegistryCollectsNothingFromAnOldOne|TestADeletionNeedsTheStoresWord'
     go test ./internal/daemon -run TestANodeThatFindsItsRegistryWrongSavesAndAnswersNothingMore
     go test ./test/scripts -run TestAnOldRegistryCollectsNoLivePack
 

@@ -20,7 +20,7 @@ one has served since that was made. This rests on no clock. A silence of 3 s cou
 ## Test
 
     go test ./internal/registry -run TestAClientLosesTouchOnlyIfNoMemberThatItKnowsHasLasted
-    go test ./internal/daemon/catalog -run TestANodeThatLostTouch
+    go test ./internal/catalog -run TestANodeThatLostTouch
     go test ./test/scripts -run TestAnOldRegistryServesNoOldState
 
 The script is stricter than it was. It sends a request, a GET, a listing and a pause as the node thaws, and again 5 s later, and none may succeed.

@@ -18,7 +18,7 @@ A restore takes a backup's turn. It goes on without one if the destination is re
 
 ## Test
 
-    go test ./internal/daemon/backup -run 'TestASuspendedPruneCannotHarmALaterBackup|TestARestoreKeepsPrunesOut'
+    go test ./internal/backup -run 'TestASuspendedPruneCannotHarmALaterBackup|TestARestoreKeepsPrunesOut'
 
 ## Cost
 

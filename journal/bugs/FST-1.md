@@ -16,7 +16,7 @@ We did not try to stop such a prune. No store can refuse a deletion that is on i
 
 ## Test
 
-    go test ./internal/daemon/backup -run ThatAPruneHasDeleted
+    go test ./internal/backup -run ThatAPruneHasDeleted
 
 ## Cost
 

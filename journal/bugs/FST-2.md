@@ -16,7 +16,7 @@ To count the weeks from the newest backup needs no object. But each new backup w
 
 ## Test
 
-    go test ./internal/daemon/backup -run TestAPruneDoesNotLower
+    go test ./internal/backup -run TestAPruneDoesNotLower
 
 ## Cost
 

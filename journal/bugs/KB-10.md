@@ -17,7 +17,7 @@ A random name for each change, in the mark and in each snapshot, would close bot
 
 ## Test
 
-    go test ./internal/daemon/catalog -run WhoseOtherHistoryHasBeenPruned
+    go test ./internal/catalog -run WhoseOtherHistoryHasBeenPruned
 
 ## Cost
 
@@ -43,7 +43,7 @@ The mark now has the random id of its segment's claim. A snapshot waits until th
 
 Comparing revisions missed a deletion, and stopped at 50,000 keys. Such a snapshot is now compared whole: a sum of the hashes of its keys and values must equal that of the registry's, read at the revision of the snapshot or of the mark.
 
-    go test ./internal/daemon/catalog -run FirstSnapshot
+    go test ./internal/catalog -run FirstSnapshot
 
 - With 50,000 actors and changed keys, the test failed before and passed after, but took 45 s. The one that is kept has 5,000, and a deletion.
 - A plain refusal was ruled out. A sound cluster gets there, if it idles after a snapshot whose wait for the mark ran out, or after one of format 8.

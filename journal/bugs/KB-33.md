@@ -20,7 +20,7 @@ So a fix must also undo that commit, and tell those who wait for it. The stop lo
 
 ## Test
 
-    go test ./internal/daemon/catalog -run TestAPackThatVanishesBeforeItsSegment
+    go test ./internal/catalog -run TestAPackThatVanishesBeforeItsSegment
 
 ## Cost
 

@@ -13,7 +13,7 @@ Every process that answers has the disk that it had before that segment.
 The first verdict was that none is possible. Take a cluster that lost its power just before the segment, and comes back without that machine. It must serve, and all that it can reach is the same, byte for byte.
 
 A second reading found that untrue. The argument had counted only members and store servers. Every node has a disk too, and had seen the mark pass that segment.
-So a cluster's node now keeps [a memo](../../internal/daemon/catalog/memo.go) of the mark's claim, and does not start on a registry of the same lineage that has not made it. That also catches a store that is put back whole with the registry.
+So a cluster's node now keeps [a memo](../../internal/catalog/memo.go) of the mark's claim, and does not start on a registry of the same lineage that has not made it. That also catches a store that is put back whole with the registry.
 
 | option | verdict |
 |---|---|
@@ -29,7 +29,7 @@ KB-6, which [NEW-51](NEW-51.md) left, is the same for a running node. Members th
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'WithOneHolderDownAndTheOthersOld|Memo'
+    go test ./internal/catalog -run 'WithOneHolderDownAndTheOthersOld|Memo'
 
 The first used to forge a segment that no writer had logged. It now puts back a real registry and real segments, and shows both the refusal and what is left.
 

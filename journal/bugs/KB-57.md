@@ -15,7 +15,7 @@ A fair share for each token needs another order of the timers' keys, which is a 
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestTimersThatWaitForWorkersDelayNoneThatNeedsNoWorker -v
+    go test ./internal/service/timer -run TestTimersThatWaitForWorkersDelayNoneThatNeedsNoWorker -v
 
 ## Cost
 

@@ -16,7 +16,7 @@ None is possible with three copies: to go on without them would lose confirmed c
 
 ## Test
 
-    HEAVY_KNOWN_BUGS=1 go test ./internal/daemon/catalog -run TestTheCatalogOutlivesThreeOfItsServersThatFailAtOnce -v
+    HEAVY_KNOWN_BUGS=1 go test ./internal/catalog -run TestTheCatalogOutlivesThreeOfItsServersThatFailAtOnce -v
 
 ## Cost
 

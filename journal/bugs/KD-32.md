@@ -16,7 +16,7 @@ An operator can retire such a server: `TestAServerWhoseDiskFailsEveryCallCanBeRe
 
 ## Test
 
-    go test ./internal/daemon/upkeep -run TestAServerWithADeadDiskFailsTheWardensPing -v
+    go test ./internal/service/upkeep -run TestAServerWithADeadDiskFailsTheWardensPing -v
 
 ## Cost
 

@@ -31,7 +31,7 @@ Tombstones in the registry were rejected for their number: a week of garbage of 
 
 ## Test
 
-    go test ./internal/storage/cold ./internal/daemon/cooling -run 'Home|Clone|ARebuiltRegistry'
+    go test ./internal/storage/cold ./internal/service/cooling -run 'Home|Clone|ARebuiltRegistry'
 
 ## Cost
 

@@ -14,7 +14,7 @@ A backup puts a bid for its number, and looks for other bids before it uses it. 
 
 ## Test
 
-    go test ./internal/daemon/backup -run TestBackupsThatBeginTogetherGetNumbersOfTheirOwn
+    go test ./internal/backup -run TestBackupsThatBeginTogetherGetNumbersOfTheirOwn
 
 ## Cost
 

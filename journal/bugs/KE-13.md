@@ -14,7 +14,7 @@ A prune spares each generation that has a segment or a snapshot in a rebuild's g
 
 ## Test
 
-    go test ./internal/daemon/catalog -run RebuildMissed
+    go test ./internal/catalog -run RebuildMissed
 
 ## Cost
 

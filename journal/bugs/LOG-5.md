@@ -14,7 +14,7 @@ A quarter of a second after the last delivery, the claim is narrowed to the time
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestASlowCallHoldsUpNoLaterTimer
+    go test ./internal/service/timer -run TestASlowCallHoldsUpNoLaterTimer
 
 ## Cost
 

@@ -16,7 +16,7 @@ A put that found its name taken by a file which the disk could not read also too
 
 ## Test
 
-    go test ./internal/daemon/backup -run RottenInode
+    go test ./internal/backup -run RottenInode
     go test ./internal/storage/store -run IOErrorForDamage
 
 No test has EUCLEAN, or a store server that gives one of the two new errors.
@@ -30,7 +30,7 @@ The file stays until the file system is repaired.
 A prune failed once that pack was unneeded. It now passes over a victim whose deletion gives one of `store.DiskFaults`, and counts it as `stuck` and not as deleted.
 The pack is still listed and its spare is gone, so it keeps its flaw, or gets one. A later backup that needs it then reads it, and stores a spare. Nothing is deleted sooner than before.
 
-    go test ./internal/daemon/backup -run TestAPrunePassesOverARottenInode
+    go test ./internal/backup -run TestAPrunePassesOverARottenInode
 
 `keepFloor` still fails a prune if a summary cannot be read for a reason other than damage. That is right: the summary may give the highest floor, and no backup has been deleted yet.
 

@@ -18,7 +18,7 @@ We did not forbid the command to end incarnations. Nothing ends those of a dead 
 
 ## Test
 
-    go test ./internal/daemon/backup -run 'AllAreSilent|DeadNodeHas'
+    go test ./internal/backup -run 'AllAreSilent|DeadNodeHas'
 
 ## Cost
 

@@ -18,7 +18,7 @@ The model has this guard and the name, and a search without either loses a chang
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestALateSegmentStaysOut|TestTheLateStepsOfATenure'
+    go test ./internal/catalog -run 'TestALateSegmentStaysOut|TestTheLateStepsOfATenure'
 
 ## Cost
 

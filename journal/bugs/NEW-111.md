@@ -16,7 +16,7 @@ The node starts without the inquiry. That is safe since [NEW-42](NEW-42.md): it 
 
 It failed before the fix.
 
-    go test ./internal/daemon/catalog -run 'TestALoneNodeThatCrashedStarts'
+    go test ./internal/catalog -run 'TestALoneNodeThatCrashedStarts'
 
 ## Cost
 

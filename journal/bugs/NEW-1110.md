@@ -14,7 +14,7 @@ The command ends a check that began before it did, unless it is given `--resume`
 
 ## Test
 
-    go test ./internal/daemon/upkeep -run TestANewCheckFindsWhatWasDamagedAfterAStoppedOne
+    go test ./internal/service/upkeep -run TestANewCheckFindsWhatWasDamagedAfterAStoppedOne
 
 ## Cost
 

@@ -14,7 +14,7 @@ The mark is written only if the list of servers is still the one that was examin
 
 ## Test
 
-    go test ./internal/daemon/upkeep -run TestTwoRetirementsAtOnceDoNotCountOnOneSpare
+    go test ./internal/service/upkeep -run TestTwoRetirementsAtOnceDoNotCountOnOneSpare
 
 ## Cost
 

@@ -24,7 +24,7 @@ What is lost in D8 and D12 is now only what no client has seen, so the documents
 
 The first fails without either half of the fix. They make a node's calls against a registry of one, and not against three members.
 
-    go test ./internal/daemon/catalog -run 'TestNoAnswerLeavesForADelivery|TestANodeGoesOnIfTheRegistryHasKept|TestANodeThatWasOnlySilentNeedsNoHistory'
+    go test ./internal/catalog -run 'TestNoAnswerLeavesForADelivery|TestANodeGoesOnIfTheRegistryHasKept|TestANodeThatWasOnlySilentNeedsNoHistory'
 
 ## Cost
 

@@ -18,7 +18,7 @@ A writer whose node has no lease is given 3 s.
 
 It fails without the fix.
 
-    go test ./internal/daemon/catalog -run 'TestADeadWriterIsReplacedSoonAfterALongOutage'
+    go test ./internal/catalog -run 'TestADeadWriterIsReplacedSoonAfterALongOutage'
 
 ## Cost
 

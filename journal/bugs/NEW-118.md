@@ -11,7 +11,7 @@ No check can see that such a registry is old, because the store has nothing of w
 
 ## Fix
 
-A node of a cluster enters a new era before its first put, and again whenever all the members may have restarted (`daemon/catalog/era.go`).
+A node of a cluster enters a new era before its first put, and again whenever all the members may have restarted (`catalog/era.go`).
 It puts an empty marker far above every number that it has seen in the store, and only then skips the claims forward. So two histories never put one name, and the one that goes on has the higher numbers.
 
 - A reader ignores a segment that reaches beyond the point from which a later era goes on. So an era needs no snapshot, and two store servers can begin one.
@@ -26,7 +26,7 @@ To announce each segment, as a snapshot now is, would have put a second write to
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestALate|TestANodeThatOutlivesALostHistory|TestAWriterFollowsTheClaims'
+    go test ./internal/catalog -run 'TestALate|TestANodeThatOutlivesALostHistory|TestAWriterFollowsTheClaims'
 
 ## Cost
 

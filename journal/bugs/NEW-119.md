@@ -10,7 +10,7 @@ A listing does without two servers, and trusts the third to have what it was giv
 
 ## Fix
 
-A node's start, and its check after all the members have restarted, do without one server or one machine, and no more (`daemon/catalog/hearing.go`).
+A node's start, and its check after all the members have restarted, do without one server or one machine, and no more (`catalog/hearing.go`).
 
 An earlier attempt did only that, and was dropped: a cluster that had lost two disks and then its power could never start. There are now two ways on.
 
@@ -22,7 +22,7 @@ since the servers that answer then look just as they would beside a current regi
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestNoOldRegistryPassesOnTheWord|TestAClusterThatHasLostTwoServers'
+    go test ./internal/catalog -run 'TestNoOldRegistryPassesOnTheWord|TestAClusterThatHasLostTwoServers'
 
 ## Cost
 

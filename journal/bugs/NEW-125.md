@@ -21,7 +21,7 @@ R10 also names two things that stay by design. A snapshot's tag, of 8 bytes, is 
 
 ## Test
 
-    go test ./internal/daemon/gc -run 'TestASaveThatWasUnderWayAtARebuildIsCollected|TestAForkOutlivesTheStrandedPacks'
+    go test ./internal/service/gc -run 'TestASaveThatWasUnderWayAtARebuildIsCollected|TestAForkOutlivesTheStrandedPacks'
 
 ## Cost
 

@@ -30,7 +30,7 @@ A bucket does not say how much room it has.
 ## Test
 
     go test ./internal/storage/checkpoint -run 'SaveThatHasWaited|TestASaveThatWaitsHoldsUpNoOtherInVain'
-    go test ./internal/daemon/upkeep -run TestFullServersKeepTheirGarbageForASaveThatWaitsOnAnotherNode
+    go test ./internal/service/upkeep -run TestFullServersKeepTheirGarbageForASaveThatWaitsOnAnotherNode
 
 ## Cost
 

@@ -15,7 +15,7 @@ The hold is in the record, and the actor has a timer from before its release. Se
 ## Test
 
     go test ./internal/router -run 'TestAHoldOutlivesANodeThatDies'
-    go test ./internal/daemon/timer -run TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded
+    go test ./internal/service/timer -run TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded
 
 ## Cost
 

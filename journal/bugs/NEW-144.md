@@ -14,7 +14,7 @@ A slot now bounds only the wakes. A timer that has taken 250 ms gives its slot u
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther
+    go test ./internal/service/timer -run TestGuestsThatAreSlowToAnswerTheirTimersDelayNoOther
 
 ## Cost
 

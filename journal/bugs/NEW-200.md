@@ -19,7 +19,7 @@ The test plants the same names, but the highest first. So a node that sees any o
 
 The first is new, and fails without the check before a snapshot.
 
-    go test ./internal/daemon/catalog -run TestAWriterPrunesNothingBesideNumbers
+    go test ./internal/catalog -run TestAWriterPrunesNothingBesideNumbers
     go test ./test -run TestANodeStopsWhenItMeetsOtherBytes
 
 ## Cost

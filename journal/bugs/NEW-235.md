@@ -17,7 +17,7 @@ A firing after the claim has run out only repeats the id, as it did before. A ti
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestATimersAnswerMayBeginAfterItsClaim
+    go test ./internal/service/timer -run TestATimersAnswerMayBeginAfterItsClaim
 
 ## Cost
 

@@ -11,11 +11,11 @@ The claim on an actor's timers had allowed one call at a time, and is now given 
 
 ## Fix
 
-A node keeps at most 64 timers' calls open to one actor, and puts a further one off for 2 s at a time (`internal/daemon/timer/open.go`).
+A node keeps at most 64 timers' calls open to one actor, and puts a further one off for 2 s at a time (`internal/service/timer/open.go`).
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestAGuestCannotPileUpOpenCallsOfItsTimers
+    go test ./internal/service/timer -run TestAGuestCannotPileUpOpenCallsOfItsTimers
 
 ## Cost
 

@@ -19,7 +19,7 @@ A segment that is ignored hides no other, so the reader takes the eras from the 
 
 ## Test
 
-    go test ./internal/daemon/catalog -run TestASegmentThatIsIgnoredHidesNoOther
+    go test ./internal/catalog -run TestASegmentThatIsIgnoredHidesNoOther
 
 It fails without the fix.
 

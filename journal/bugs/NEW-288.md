@@ -16,7 +16,7 @@ A long body was still cut if its header took over 15 s, until [NEW-235](NEW-235.
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestATimersAnswerMayOutlastItsClaim
+    go test ./internal/service/timer -run TestATimersAnswerMayOutlastItsClaim
 
 ## Cost
 

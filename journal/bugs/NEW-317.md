@@ -22,7 +22,7 @@ A note that waited for every server was not chosen: it would stay while a server
 ## Test
 
     go test ./test/scripts -run TestADeletionDuringARestartFreesItsRoomAfterARebuild
-    go test ./internal/daemon/gc -run TestWhatIsDeletedAfterARebuildIsFoundDead
+    go test ./internal/service/gc -run TestWhatIsDeletedAfterARebuildIsFoundDead
 
 ## Cost
 

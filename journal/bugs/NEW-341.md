@@ -30,7 +30,7 @@ The calls still come one at a time, so a busier machine passes the limit of 1 s.
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestTimersThatAreDueTogether
+    go test ./internal/service/timer -run TestTimersThatAreDueTogether
     go test ./internal/router -run TestCallsOfRepeatingTimersDoNotWaitForEachOthersSaves
     KNOWN_BUGS=fail go test ./test/scripts -run TestTimersThatAreDueTogetherFireOnTime
 

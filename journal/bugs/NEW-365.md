@@ -12,7 +12,7 @@ A mark speaks only for its writer's store, but every node believed it. A node th
 
 ## Fix
 
-A node that shares a folder or a bucket believes a mark only once it has found that mark's segment in its own store, and stops if it is not there (`daemon/catalog/shared.go`).
+A node that shares a folder or a bucket believes a mark only once it has found that mark's segment in its own store, and stops if it is not there (`catalog/shared.go`).
 A writer raises the mark only from the one that it has checked, so a slow writer and its successor cannot each confirm something in a store of their own.
 This replaces NEW-300's two later checks, and closes the window that its entry admits.
 
@@ -20,7 +20,7 @@ If no node on the original runs, a copy that was made in the 0.1 s between a com
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestANodeConfirmsNothingByTheSegmentsOfAnotherStore|TestTheMarkDoesNotGoFromOneStoreToTheOther'
+    go test ./internal/catalog -run 'TestANodeConfirmsNothingByTheSegmentsOfAnotherStore|TestTheMarkDoesNotGoFromOneStoreToTheOther'
 
 Both fail without the fix.
 

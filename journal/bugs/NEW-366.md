@@ -12,7 +12,7 @@ Nothing made a cluster's writer the only one. An inquiry finds only a writer tha
 
 ## Fix
 
-A cluster's writer on a folder or a bucket needs a tenure, as a lone node on a bucket does (`daemon/catalog/shared.go`). To take one ends all others, and a writer looks for its own before each rise of the mark.
+A cluster's writer on a folder or a bucket needs a tenure, as a lone node on a bucket does (`catalog/shared.go`). To take one ends all others, and a writer looks for its own before each rise of the mark.
 The nodes of one cluster take it from each other, so a node that has lost it only checks its registry again. That check stops the cluster that has fallen behind.
 
 One case was left, by the code. A writer that is frozen in the last put of a snapshot may finish it after a copy has taken over. A rebuild would then mix the two histories,
@@ -20,7 +20,7 @@ until the copy's own next snapshot. That was [NEW-397](NEW-397.md).
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestOfAClusterAndItsCopyOnlyOneConfirmsAnything|TestTheNodesOfOneClusterTakeTurnsAtTheTenure'
+    go test ./internal/catalog -run 'TestOfAClusterAndItsCopyOnlyOneConfirmsAnything|TestTheNodesOfOneClusterTakeTurnsAtTheTenure'
 
 The first fails without the fix.
 

@@ -17,7 +17,7 @@ The gap between a commit and its segment is usually 0.1 s at most, but it lasts 
 
 ## Fix
 
-A writer on a folder or a bucket finds a commit's packs in its own store before it puts that commit in a segment or a snapshot (`daemon/catalog/saves.go`).
+A writer on a folder or a bucket finds a commit's packs in its own store before it puts that commit in a segment or a snapshot (`catalog/saves.go`).
 It reads the manifest, and a byte of each other pack of that save, because a copy may have only some of them. It does the same for a new template.
 If a pack is missing and the mark has still not passed its commit, the node stops. The copy's catalog and the mark are unchanged, so the original is still accepted.
 If the original is lost for good, `torpor registry rebuild --force` goes back to the copy's checkpoints. A lone node looks only for the commits from before its start.
@@ -26,7 +26,7 @@ If nodes on both stores have each committed something that no segment has, both 
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks|TestOnlyTheStoreThatHasASaveGoesOn|TestALostPackOfARecordedSaveStopsNoWriter'
+    go test ./internal/catalog -run 'TestANodeOnACopyConfirmsNoCheckpointThatTheCopyLacks|TestOnlyTheStoreThatHasASaveGoesOn|TestALostPackOfARecordedSaveStopsNoWriter'
     go test ./internal/storage/checkpoint -run TestFindSaveMissesEachPackOfTheSaveAndNoOther
 
 The first failed before the fix. The case with real processes was run again, once with a joined node and once with a lone one. Each refused the copy.

@@ -13,14 +13,14 @@ A tenure guards only the mark. A reader ignores a late segment of an earlier era
 
 ## Fix
 
-On a shared store, a node puts a notice before its snapshot, and then looks whether its cluster still has the tenure (`daemon/catalog/notice.go`).
+On a shared store, a node puts a notice before its snapshot, and then looks whether its cluster still has the tenure (`catalog/notice.go`).
 If the node has lost its own, a rise of its registry's mark past a new claim will do, so a long snapshot still outlasts a change of writer.
 The node can still freeze after that look. But then the next writer finds the notice, which names the claim at which the snapshot ends.
 If its own registry has not made that claim, it begins with a snapshot of its own, in a later era. Readers are unchanged.
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestALateSnapshotOfAClusterHidesNothingThatItsCopyConfirmed|TestASnapshotOutlastsATakeoverWithinItsCluster'
+    go test ./internal/catalog -run 'TestALateSnapshotOfAClusterHidesNothingThatItsCopyConfirmed|TestASnapshotOutlastsATakeoverWithinItsCluster'
 
 The first test had to change. It froze the node in the snapshot's own put, which a node without the tenure no longer reaches. That case now freezes it in the put before,
 and a second case freezes a node that has the tenure in the snapshot's put. The assertions are the same. The first case fails without the look for the tenure,

@@ -20,7 +20,7 @@ If that lies in this range, the change is another registry's, and the check says
 The real case above ends with a rebuild now, and keeps the write. Fourteen power cuts after the fix caused no needless rebuild.
 Both cases of the test failed before the fix. In the second, a snapshot has replaced the copy's segments.
 
-    go test ./internal/daemon/catalog -run TestARegistryThatWasIdle
+    go test ./internal/catalog -run TestARegistryThatWasIdle
 
 ## Cost
 

@@ -23,7 +23,7 @@ What was confirmed before the store was put back is gone with it. No node can pr
 
 All but the last of these failed before the fix.
 
-    go test ./internal/daemon/catalog -run 'TestAStoreThatIsPutBack|TestNoSnapshotHides|TestAnInterimSegmentCovers|TestAWriterGoesOnAfter'
+    go test ./internal/catalog -run 'TestAStoreThatIsPutBack|TestNoSnapshotHides|TestAnInterimSegmentCovers|TestAWriterGoesOnAfter'
 
 `TestTheMarkRisesOnlyWithProofThatThereIsNoSuccessor` used to fail every read. The new look then held the mark too, and hid a planted bug. It now fails only the reads of closures, and its assertions are as they were.
 

@@ -10,7 +10,7 @@ A bucket has no lock, so [OPS-5](OPS-5.md) was refused there by an inquiry, whic
 
 ## Fix
 
-A lone node on a bucket takes a tenure before it writes the catalog (`daemon/catalog/tenure.go`). That deletes the earlier tenures, and a writer reads its own before each rise of the mark.
+A lone node on a bucket takes a tenure before it writes the catalog (`catalog/tenure.go`). That deletes the earlier tenures, and a writer reads its own before each rise of the mark.
 The new node then checks its registry again, so it sees all that the other has confirmed.
 
 The frozen node may still finish a put. So the new one skips its claims far forward and puts a snapshot, below which no reader looks.
@@ -19,7 +19,7 @@ The frozen node may still finish a put. So the new one skips its claims far forw
 
 Both fail without a tenure. They make the calls of a node on a bucket, against a folder.
 
-    go test ./internal/daemon/catalog -run 'TestACopyAndAFrozenNode|TestAFrozenNodeLeavesNothing'
+    go test ./internal/catalog -run 'TestACopyAndAFrozenNode|TestAFrozenNodeLeavesNothing'
 
 ## Cost
 

@@ -23,7 +23,7 @@ A pause by timeout does the same when its timer fires. A wake between the timeou
 
     go test ./test/scripts -run EndsAfterAPause
     go test ./internal/router -run 'TestAPauseStopsAWakeThatHadPassedItsCheck|TestARequestBehindAPauseIsChecked'
-    go test ./internal/daemon/timer -run TestAPauseByTimeoutStopsAWake
+    go test ./internal/service/timer -run TestAPauseByTimeoutStopsAWake
 
 ## Cost
 

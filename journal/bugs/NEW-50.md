@@ -22,7 +22,7 @@ The third is a node that has run all along, and has seen nothing since the copy:
 
 ## Test
 
-    go test ./internal/daemon/catalog -run TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment
+    go test ./internal/catalog -run TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment
     go test ./internal/storage/store/replica -run TestWhichAbsentServersMayHideTwoCopies
 
 ## Cost

@@ -18,7 +18,7 @@ and is a problem only if the catalog does not reach the registry's mark without 
 ## Test
 
     go test ./cmd/torpor -run TestTheCheckCountsTheCopiesOfTheCatalogAndTheKey
-    go test ./internal/daemon/catalog -run TestOnlyTheObjectsThatTheMarkRestsOnNeedAllTheirCopies
+    go test ./internal/catalog -run TestOnlyTheObjectsThatTheMarkRestsOnNeedAllTheirCopies
 
 ## Cost
 

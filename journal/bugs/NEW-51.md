@@ -20,7 +20,7 @@ Machines that are put back together with their memory keep their processes' name
 
 The first failed before the fix.
 
-    go test ./internal/daemon/catalog -run 'TestNoOldRegistryPassesWithoutBothHolders|TestANodeThatWasOnlySilentGoesOn'
+    go test ./internal/catalog -run 'TestNoOldRegistryPassesWithoutBothHolders|TestANodeThatWasOnlySilentGoesOn'
 
 ## Cost
 

@@ -17,7 +17,7 @@ They, and four like them, also take the reason from the disowned client. It must
 
 With a sleep of 4 s added, both failed as they had under load, and both pass now.
 
-    go test ./internal/daemon/catalog -run 'TestNoSnapshotHides|TestANodeConfirmsNothingByTheSegments'
+    go test ./internal/catalog -run 'TestNoSnapshotHides|TestANodeConfirmsNothingByTheSegments'
 
 ## Cost
 

@@ -31,7 +31,7 @@ A third was not built. To have the pause wait for the service clock would let a 
 
 ## Test
 
-    go test ./internal/daemon/timer -run TestOneFastClockStopsNoSandboxsWork
+    go test ./internal/service/timer -run TestOneFastClockStopsNoSandboxsWork
 
 The first test set up the timers by hand, as a node had left them after an early pause, so no fix that prevents that pause could pass it. This one fires the timers.
 

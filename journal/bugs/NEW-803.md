@@ -12,7 +12,7 @@ Only the kinds of object that hold a claim count. We read every other use of an 
 
 ## Test
 
-    go test ./internal/daemon/catalog -run TestATenureCountsOnlyTheCatalogsOwnClaims
+    go test ./internal/catalog -run TestATenureCountsOnlyTheCatalogsOwnClaims
 
 ## Cost
 

@@ -18,7 +18,7 @@ With two machines, a change that one has confirmed cannot be heard by a start th
 
 The test used to put such a segment, and want the start refused. It now wants the put refused, which failed before the fix. A new case, with one holder on each of two machines, has the old assertions.
 
-    go test ./internal/daemon/catalog -run 'TestNoOldRegistryPassesWithTwoMachinesOrFiveServers'
+    go test ./internal/catalog -run 'TestNoOldRegistryPassesWithTwoMachinesOrFiveServers'
 
 ## Cost
 

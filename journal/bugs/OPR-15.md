@@ -14,7 +14,7 @@ If the store has this backup's catalog and nothing later, the restore reads it f
 
 ## Test
 
-    go test ./internal/daemon/backup -run TestARestoreThatHasFilledItsStoreCanBeRunAgain
+    go test ./internal/backup -run TestARestoreThatHasFilledItsStoreCanBeRunAgain
 
 ## Cost
 

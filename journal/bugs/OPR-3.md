@@ -17,7 +17,7 @@ A list in the summary would have missed the packs of an interrupted backup. To r
 ## Test
 
     go test ./test/backup -run TestOneRottenBitCostsNoActorThatDoesNotReadIt
-    go test ./internal/daemon/backup -run TestAPackIsReadAroundABadSector
+    go test ./internal/backup -run TestAPackIsReadAroundABadSector
 
 ## Cost
 

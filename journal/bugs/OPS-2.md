@@ -23,7 +23,7 @@ then the registry may pass, or be taken for an old one. That store's real histor
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestCheckRefusesAStore|TestAStoreThatHasLostItsLastSegment|TestAWriterMendsACatalogWhoseLast'
+    go test ./internal/catalog -run 'TestCheckRefusesAStore|TestAStoreThatHasLostItsLastSegment|TestAWriterMendsACatalogWhoseLast'
     go test ./test/scripts -run 'TestAStartOnAnOldCopyOfTheStoreHarmsNothing|TestARebuildFromAnOldCopyOfTheStoreHarmsNothing'
 
 The planted bug is `old-store-passes-the-check`.

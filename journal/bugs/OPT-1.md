@@ -16,7 +16,7 @@ A rebuild of a half-rebuilt registry leaves out the generations that were taken 
 
 ## Test
 
-    go test ./internal/daemon/catalog -run TestTheInterruptedRebuildOfARestoreRaisesNoCounter
+    go test ./internal/catalog -run TestTheInterruptedRebuildOfARestoreRaisesNoCounter
 
 ## Cost
 

@@ -18,7 +18,7 @@ So such a rewind still takes the actor to the old build. `store check` and a bac
 
 ## Test
 
-    go test ./internal/daemon/gc -run TestASnapshotOfAnActorThatHasNeverRunKeepsItsBuild
+    go test ./internal/service/gc -run TestASnapshotOfAnActorThatHasNeverRunKeepsItsBuild
 
 ## Cost
 

@@ -15,4 +15,4 @@ No fix has been tried. The restore's own snapshot is still in the store, so `has
 
 ## Test
 
-    go test ./internal/daemon/backup -run TestARestoreThatIsKilledBeforeItsLastWriteCanBeRunAgain
+    go test ./internal/backup -run TestARestoreThatIsKilledBeforeItsLastWriteCanBeRunAgain

@@ -25,7 +25,7 @@ take any put. So a rebuild puts a bid with a random name for its generation, and
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestTheMarkRisesOnlyWithProof|TestASupersededWriter|TestARebuildEndsTheOldGeneration|TestTwoRebuildsAtOnce'
+    go test ./internal/catalog -run 'TestTheMarkRisesOnlyWithProof|TestASupersededWriter|TestARebuildEndsTheOldGeneration|TestTwoRebuildsAtOnce'
     go test ./internal/storage/store/replica -run TestALookForAnObjectFindsItOrFails
     go test ./test -run TestASupersededNodeHarmsNothingWhenItsLinkReturns
 

@@ -15,7 +15,7 @@ it is given `--accept-loss`, and a writer that reads the catalog puts a new snap
 
 ## Test
 
-    go test ./internal/daemon/catalog -run TestARebuildDoesNotFallBackToAnEarlierSnapshotInSilence
+    go test ./internal/catalog -run TestARebuildDoesNotFallBackToAnEarlierSnapshotInSilence
 
 ## Cost
 

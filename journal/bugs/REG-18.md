@@ -17,7 +17,7 @@ A rebuild still loses the time since the catalog's last change, because an idle 
 
 ## Test
 
-    go test ./internal/daemon/catalog -run 'TestTheServiceClockDoesNotFallInARebuild|TestANewWriterPutsTheServiceClock'
+    go test ./internal/catalog -run 'TestTheServiceClockDoesNotFallInARebuild|TestANewWriterPutsTheServiceClock'
 
 ## Cost
 

@@ -18,7 +18,7 @@ The check needs only a listing, so it passes with two of four store servers down
 
 ## Test
 
-    go test ./internal/daemon/catalog -run TestAWriterPutsNothingUntilACheckHasPassed
+    go test ./internal/catalog -run TestAWriterPutsNothingUntilACheckHasPassed
     go test ./test -run TestAFrozenNodeRefusesOldMembersThoughTheStoreIsLate
 
 The planted bug is `writer-goes-on-unchecked`.

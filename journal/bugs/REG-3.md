@@ -21,7 +21,7 @@ One step of `TestAClusterIsRebuiltByOneCommand` demanded that a rebuild do witho
 ## Test
 
     go test ./test -run 'TestARebuildDoesNotTrustAStoreServerWithAnOldDisk|TestAClusterIsRebuiltByOneCommand'
-    go test ./internal/daemon/catalog -run TestARebuildNeedsEveryServerThatIsNotNamed
+    go test ./internal/catalog -run TestARebuildNeedsEveryServerThatIsNotNamed
 
 ## Cost
 

@@ -16,7 +16,7 @@ A change takes effect at once, as before, but only the catalog confirms it. Afte
 The calls that did not wait now do. So do the refusals that a repeat would take for a success: 404 after a deletion, and 409 after a creation (`AwaitOutcome`).
 
 A DELETE must still get 204 with two of four store servers down, where no segment can have its three copies. The node whose client waits then puts an
-*interim segment* (`daemon/catalog/interim.go`), for which two synced copies are enough. It has a mark of its own, so it never counts for a checkpoint or for the collector.
+*interim segment* (`catalog/interim.go`), for which two synced copies are enough. It has a mark of its own, so it never counts for a checkpoint or for the collector.
 The node checks the registry against the catalog before and after that put. It need not be the writer, so no change of writer can hold it up.
 
 The reproduction also saw an id run twice. That is REG-10, and the assertion has moved to `TestAnIDThatIsAnsweredDuringAnOutageOfTheStoreOutlivesAnOldDisk`.
@@ -24,7 +24,7 @@ The reproduction also saw an id run twice. That is REG-10, and the assertion has
 ## Test
 
     go test ./test -run 'TestWhatIsConfirmedDuringAnOutageOfTheStoreOutlivesAnOldDisk|TestNeitherAChangeNorItsRepeatIsConfirmedWhileTheStoreIsAway'
-    go test ./internal/daemon/catalog -run 'TestTwoServersRecordAChangeButNoCheckpoint|TestOneServerConfirmsNoChange|TestTheMarkCatchesUp'
+    go test ./internal/catalog -run 'TestTwoServersRecordAChangeButNoCheckpoint|TestOneServerConfirmsNoChange|TestTheMarkCatchesUp'
     go test ./internal/registry ./internal/router -run 'TestARepeatConfirmsNothing|TestADeletion'
 
 ## Cost

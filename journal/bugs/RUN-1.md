@@ -40,7 +40,7 @@ A lone node was killed and restarted while nine agents slept in this way. All ni
 Sandboxes under real holds can still fill a node, which is [NEW-21](NEW-21.md).
 
     go test ./internal/router -run TestAnActorThatGaveWayComesBackWithoutItsNode
-    go test ./internal/daemon/timer -run TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded
+    go test ./internal/service/timer -run TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded
 
 ## A bug that this fix caused
 

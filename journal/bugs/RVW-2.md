@@ -15,7 +15,7 @@ A backup names a fallback as one. Its summary lists those that it could not read
 
 ## Test
 
-    go test ./internal/daemon/cooling -run DamagedFallback && sudo go test ./test/cold -run ColdFallbacks
+    go test ./internal/service/cooling -run DamagedFallback && sudo go test ./test/cold -run ColdFallbacks
 
 ## Cost
 
@@ -25,4 +25,4 @@ A move that meets damage reads the actor once more for each checkpoint.
 
 A model that tested the fix found that a backup of format 7 which lacked a fallback's manifest stopped a prune (RWS-3). Its summary names the actor, and the prune looked only for the fallback's name. It now accepts either.
 
-    go test ./internal/daemon/backup -run Format7
+    go test ./internal/backup -run Format7

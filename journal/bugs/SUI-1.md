@@ -14,7 +14,7 @@ The test collects the setup's garbage first, and now also demands that the guard
 
 ## Test
 
-    go test ./internal/daemon/gc -run TestGarbageWaitsForABackupAndForAnExport -count 10
+    go test ./internal/service/gc -run TestGarbageWaitsForABackupAndForAnExport -count 10
 
 ## Cost
 

@@ -15,7 +15,7 @@ and stop at a failed page only while the receiver takes nothing at all.
 
 ## Test
 
-    go test ./internal/daemon/webhook
+    go test ./internal/service/webhook
 
 ## Cost
 

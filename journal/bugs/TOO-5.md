@@ -14,7 +14,7 @@ It reads only those of the backups that it keeps.
 
 ## Test
 
-    go test ./internal/daemon/backup -run TestAPruneDeletesAnOldBackupWhoseSummaryIsDamaged
+    go test ./internal/backup -run TestAPruneDeletesAnOldBackupWhoseSummaryIsDamaged
 
 ## Cost
 

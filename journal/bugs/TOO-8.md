@@ -14,7 +14,7 @@ A cold pack that cannot be read after the usual tries counts as missing, so its 
 
 ## Test
 
-    go test ./internal/daemon/backup -run TestABackupGoesOnWithoutTheColdTier
+    go test ./internal/backup -run TestABackupGoesOnWithoutTheColdTier
 
 ## Cost
 

@@ -14,7 +14,7 @@ The growth refuses if the node's registry has a record that is later than the ca
 
 ## Test
 
-    go test ./internal/daemon/backup -run TestAGrowthRefuses
+    go test ./internal/backup -run TestAGrowthRefuses
 
 ## Cost
 

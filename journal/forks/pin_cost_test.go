@@ -2,9 +2,9 @@
 
 package collect
 
-// To measure pins, copy this to internal/daemon/gc without its first line, and run
+// To measure pins, copy this to internal/service/gc without its first line, and run
 //
-//	go test ./internal/daemon/gc -run PinCost -v
+//	go test ./internal/service/gc -run PinCost -v
 
 import (
 	"fmt"

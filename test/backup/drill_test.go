@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
-	"github.com/torpor-dev/torpor/internal/daemon/backup"
+	"github.com/torpor-dev/torpor/internal/backup"
 	"github.com/torpor-dev/torpor/test/rig"
 )
 

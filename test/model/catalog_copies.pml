@@ -1,5 +1,5 @@
 /*
- * The copies of one change in today's catalog, on four store servers: interim.go and hearing.go in internal/daemon/catalog.
+ * The copies of one change in today's catalog, on four store servers: interim.go and hearing.go in internal/catalog.
  * catalog_today.pml takes a listing to show all that was confirmed. This model says when that is so.
  *
  * OLD=n servers may get an old disk. With INTERIM, the change may be confirmed by an interim segment.

@@ -1,5 +1,5 @@
 /*
- * The catalog as it is built: internal/daemon/catalog. journal/catalog-model.md says which invariant needs which mechanism.
+ * The catalog as it is built: internal/catalog. journal/catalog-model.md says which invariant needs which mechanism.
  *
  * Each writer has one term, and may freeze between any two steps. A put is atomic here: catalog_copies.pml has the copies.
  * One of these names chooses the setting:

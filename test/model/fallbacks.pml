@@ -1,5 +1,5 @@
 /*
- * A pack stays while the head or a fallback names it, and goes in the end: internal/policy/ownership/fallbacks.go and internal/daemon/gc.
+ * A pack stays while the head or a fallback names it, and goes in the end: internal/policy/ownership/fallbacks.go and internal/service/gc.
  *
  * Packs do not affect each other, so there is one. Each atomic block is one transaction or one read.
  * A note must ask if the record has a fallback before or after its step, since every fallback here is newer than the pack.

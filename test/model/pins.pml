@@ -1,5 +1,5 @@
 /*
- * A pack that forks share stays while any head names it, and goes in the end: internal/registry/pins.go and internal/daemon/gc.
+ * A pack that forks share stays while any head names it, and goes in the end: internal/registry/pins.go and internal/service/gc.
  *
  * Packs do not affect each other, so there is one. Actor 0 owns it, and the others are forks, of any actor, made in any order.
  * Pin i is of actor i's checkpoint, and lists the pack. Each atomic block is one transaction or one read.

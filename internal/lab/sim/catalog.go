@@ -2,7 +2,7 @@ package sim
 
 import "time"
 
-// segmentGapPerNode is how far apart the catalog's writer begins its segments, as in internal/daemon/catalog.
+// segmentGapPerNode is how far apart the catalog's writer begins its segments, as in internal/catalog.
 const segmentGapPerNode = 20 * time.Microsecond
 
 // catalog is the catalog's writer, which puts one segment at a time, and never fails.

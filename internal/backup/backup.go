@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/daemon/catalog"
+	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/daemon/gc"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/service/gc"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
