@@ -229,7 +229,6 @@ type Stats struct {
 // Stats returns the current counts. It does no I/O.
 func (e *Engine) Stats() Stats {
 	r := e.reader
-	ram, spilled := e.unsaved.Bytes()
 	return Stats{
 		Fetched:      r.Fetched.Load(),
 		Stored:       e.stored.Load(),
@@ -237,7 +236,7 @@ func (e *Engine) Stats() Stats {
 		CacheRead:    r.CacheRead.Load(),
 		StoreReads:   r.Requests.Load(),
 		CacheBytes:   r.Disk.Bytes(),
-		UnsavedBytes: ram + spilled,
+		UnsavedBytes: e.unsaved.Unsaved(),
 		RAMBytes:     r.RAM.Bytes(),
 	}
 }

@@ -59,14 +59,14 @@ func (t *retryTurn) release(leftGarbage bool) {
 // Preconditions: s.im.saving is held.
 func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []actor.PackID, err error) {
 	im := s.im
-	inRAM, spilled := im.holder.Bytes()
+	unsaved := im.Unsaved()
 	st := im.engine.reader.Store
-	bytes := inRAM + spilled + indexSlack
+	bytes := unsaved + indexSlack
 	if err := im.engine.claims.check(im, bytes, st); err != nil {
 		s.abort(nil)
 		return nil, nil, err
 	}
-	if im.noRoom != nil && inRAM+spilled > pack.Size {
+	if im.noRoom != nil && unsaved > pack.Size {
 		if !im.engine.retrying.tryTake() {
 			s.abort(nil)
 			return nil, nil, im.noRoom

@@ -176,16 +176,15 @@ func (im *Image) SetKernel(state []byte, build string) {
 
 // Unsaved returns the bytes of pages, in RAM or spilled, that no committed checkpoint holds.
 func (im *Image) Unsaved() int64 {
-	ram, spilled := im.holder.Bytes()
-	return ram + spilled
+	return im.holder.Sizes().Unsaved
 }
 
 // Resident returns the bytes of RAM that the image holds, apart from the engine's cache.
 func (im *Image) Resident() int64 {
-	const spilledPageCost = 64 // These two are estimates, in bytes, of the bookkeeping.
+	const pageCost = 64 // These two are estimates, in bytes, of the bookkeeping.
 	const entryCost = 96
-	n, spilled := im.holder.Bytes()
-	n += spilled / pageSize * spilledPageCost
+	held := im.holder.Sizes()
+	n := held.RAM + held.Unsaved/pageSize*pageCost
 	im.mu.RLock()
 	defer im.mu.RUnlock()
 	for _, c := range im.layersLocked() {

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -37,6 +36,7 @@ const (
 )
 
 // Pool is a node's room for unsaved pages. They are kept in RAM up to a limit, and beyond that they spill to files.
+// Once half of that RAM is taken, new pages are compressed: a spilled page crosses the disk twice, ahead of the syncs that answers wait for.
 type Pool struct {
 	Dir   string            // Dir is the folder for the spill files.
 	Limit int64             // Limit is how many bytes are held in RAM before pages spill.
@@ -44,12 +44,12 @@ type Pool struct {
 	Yield func(int64)       // Yield is asked to free that many bytes of disk when a spill fails.
 	Log   *slog.Logger
 
-	ram, spilled atomic.Int64 // These count bytes.
+	unsaved, ram atomic.Int64 // These are the sums of the holders' Sizes.
 	failing      atomic.Bool  // failing is set if the last spill failed, so that a warning is logged only once.
 }
 
-// Bytes returns how much is held in RAM, and how much on disk.
-func (p *Pool) Bytes() (ram, spilled int64) { return p.ram.Load(), p.spilled.Load() }
+// Unsaved returns the bytes of all the pages that are held, as their guests see them.
+func (p *Pool) Unsaved() int64 { return p.unsaved.Load() }
 
 // checkRoom returns an error unless the spill files may grow by so many bytes.
 // They must leave room for a store on the same disk, because only a save gets rid of them.
@@ -67,25 +67,18 @@ func (p *Pool) checkRoom(bytes int64) error {
 	return nil
 }
 
-// Page is the bytes of one page. They never change.
-type Page struct {
-	data *[pageSize]byte // data is nil if the page has spilled.
-	slot int64           // slot is a spilled page's position in the spill file, in pages.
-	seal *seal           // seal is what it takes to decrypt a spilled page.
-}
-
 // Holder keeps one image's pages. It is safe for concurrent use.
 type Holder struct {
 	pool *Pool
 
-	mu           sync.Mutex
-	ram, spilled int64    // These count bytes.
-	file         *os.File // file is the spill file. It has no name, so a crash leaves nothing behind.
-	parity       *parity
-	warm         *pagecache.File
-	slots        int64   // slots is how many pages the file has room for.
-	free         []int64 // free lists the slots that are not in use.
-	closed       bool
+	mu     sync.Mutex
+	sizes  Sizes
+	file   *os.File // file is the spill file. It has no name, so a crash leaves nothing behind.
+	parity *parity
+	warm   *pagecache.File
+	slots  int64   // slots is how many pages the file has room for.
+	free   []int64 // free lists the slots that are not in use.
+	closed bool
 }
 
 // NewHolder returns an empty holder.
@@ -111,21 +104,21 @@ func (h *Holder) Hold(ctx context.Context, data []byte) []*Page {
 			_ = wait.Sleep(ctx, time.Duration(len(pages))*pagePause) // The pages are held even if ctx has ended.
 		}
 	}
-	for i := range pages {
-		pages[i] = &Page{data: (*[pageSize]byte)(bytes.Clone(data[i*pageSize:][:pageSize]))}
-	}
+	copyPages(pages, data, pool.ram.Load()+size > pool.Limit/2)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.countLocked(size, 0)
+	h.countLocked(sizesOf(pages), 1)
 	return pages
 }
 
-func (h *Holder) countLocked(ram, spilled int64) {
+// countLocked adds sizes if sign is 1, and subtracts them if it is -1.
+func (h *Holder) countLocked(s Sizes, sign int64) {
 	if !h.closed {
-		h.ram += ram
-		h.spilled += spilled
-		h.pool.ram.Add(ram)
-		h.pool.spilled.Add(spilled)
+		h.sizes.Unsaved += sign * s.Unsaved
+		h.sizes.RAM += sign * s.RAM
+		h.sizes.Spilled += sign * s.Spilled
+		h.pool.unsaved.Add(sign * s.Unsaved)
+		h.pool.ram.Add(sign * s.RAM)
 	}
 }
 
@@ -188,7 +181,7 @@ func (h *Holder) allocate(pages []*Page) (*parity, *pagecache.File, error) {
 		}
 	}
 	h.free = h.free[:keep]
-	h.countLocked(0, int64(len(pages))*pageSize)
+	h.countLocked(sizesOf(pages), 1)
 	return h.parity, h.warm, nil
 }
 
@@ -224,7 +217,7 @@ func (h *Holder) Prefetch(pages []*Page) {
 // Read returns the bytes of a page that has not been released. The caller must not change them.
 func (h *Holder) Read(p *Page) ([]byte, error) {
 	if p.data != nil {
-		return p.data[:], nil
+		return p.fromRAM()
 	}
 	h.mu.Lock()
 	file := h.file
@@ -259,19 +252,13 @@ func (h *Holder) Read(p *Page) ([]byte, error) {
 func (h *Holder) Release(pages []*Page) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var ram, spilled int64
 	for _, p := range pages {
-		switch {
-		case p == nil:
-		case p.data != nil:
-			ram += pageSize
-		default:
-			spilled += pageSize
+		if p != nil && p.data == nil {
 			h.free = append(h.free, p.slot)
 		}
 	}
-	h.countLocked(-ram, -spilled)
-	if h.spilled == 0 {
+	h.countLocked(sizesOf(pages), -1)
+	if h.sizes.Spilled == 0 {
 		h.dropFileLocked()
 	}
 }
@@ -289,18 +276,18 @@ func (h *Holder) dropFileLocked() {
 	h.free = nil
 }
 
-// Bytes returns how much the holder has in RAM, and how much on disk.
-func (h *Holder) Bytes() (ram, spilled int64) {
+// Sizes returns how much the holder has.
+func (h *Holder) Sizes() Sizes {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.ram, h.spilled
+	return h.sizes
 }
 
 // Close releases every page.
 func (h *Holder) Close() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.countLocked(-h.ram, -h.spilled)
+	h.countLocked(h.sizes, -1)
 	h.closed = true
 	h.dropFileLocked()
 }

@@ -28,21 +28,58 @@ func TestSpilledPagesLeaveRoomForTheStore(t *testing.T) {
 	defer holder.Close()
 
 	// This is more than the RAM and the disk together are meant to hold.
-	data := bytes.Repeat([]byte{1}, 1<<20)
+	data := make([]byte, 1<<20)
+	rand.Read(data)
 	var pages []*Page
 	for range (size + pool.Limit) >> 20 {
 		pages = append(pages, holder.Hold(t.Context(), data)...)
 	}
 	disk, err := diskroom.Of(dir)
 	storetest.Must(t, err)
-	if _, spilled := holder.Bytes(); spilled == 0 || disk.ForPacks() <= 0 {
+	if spilled := holder.Sizes().Spilled; spilled == 0 || disk.ForPacks() <= 0 {
 		t.Errorf("%d bytes have spilled, and the store has room for %d", spilled, disk.ForPacks())
 	}
-	for _, page := range pages {
+	for i, page := range pages {
 		got, err := holder.Read(page)
-		if !bytes.Equal(got, data[:pageSize]) {
+		if !bytes.Equal(got, data[i*pageSize%len(data):][:pageSize]) {
 			t.Fatalf("a page is wrong: %v", err)
 		}
+	}
+}
+
+func TestPagesThatCompressStayOffTheDisk(t *testing.T) {
+	const limit = 4 << 20
+	pool := &Pool{Dir: t.TempDir(), Limit: limit, Warm: &pagecache.Budget{Limit: limit}, Yield: func(int64) {}, Log: storetest.Log(t)}
+	holder := pool.NewHolder()
+	defer holder.Close()
+	var want []byte
+	var pages []*Page
+	hold := func(size, randomPerPage int) {
+		for range size / (16 * pageSize) {
+			data := make([]byte, 16*pageSize)
+			for page := range slices.Chunk(data, pageSize) {
+				rand.Read(page[:randomPerPage])
+			}
+			pages = append(pages, holder.Hold(t.Context(), data)...)
+			want = append(want, data...)
+		}
+	}
+	hold(3*limit, pageSize/16)
+	if s := holder.Sizes(); s.Spilled > 0 || s.RAM > limit || s.Unsaved != 3*limit || pool.Unsaved() != s.Unsaved {
+		t.Errorf("after pages that compress well, the sizes are %+v, and the pool has %d", s, pool.Unsaved())
+	}
+	hold(limit, pageSize)
+	if s := holder.Sizes(); s.Spilled == 0 || s.RAM > limit || s.Unsaved != 4*limit {
+		t.Errorf("after random pages, the sizes are %+v", s)
+	}
+	for i, page := range pages {
+		if got, err := holder.Read(page); !bytes.Equal(got, want[i*pageSize:][:pageSize]) {
+			t.Fatalf("page %d is wrong: %v", i, err)
+		}
+	}
+	holder.Release(pages)
+	if s := holder.Sizes(); s != (Sizes{}) || pool.ram.Load() != 0 || pool.Unsaved() != 0 {
+		t.Errorf("with no pages, the sizes are %+v, and the pool has %d bytes of RAM", s, pool.ram.Load())
 	}
 }
 
