@@ -182,7 +182,8 @@ func (access *directAccess) withStore(ctx context.Context, log *slog.Logger, fn 
 	}
 	reg, err := registry.ConnectToRebuild(connecting, access.join, access.keys)
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = fmt.Errorf("%w\nStart the registry's members first. If their folders are all empty, that takes all of them", err)
+		err = fmt.Errorf("%w\nStart the registry's members first. If their folders are all empty, that takes all of them. "+
+			"If two log that they are waiting for a quorum, empty the folders of all three", err)
 	}
 	if err != nil {
 		return err
