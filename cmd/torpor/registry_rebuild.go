@@ -53,7 +53,7 @@ If a store server does not answer, it changes nothing, since only that server ma
 the catalog. Bring the server back, or else name it with --without.
 
 Nor does it if a part of the catalog is missing or damaged. Bring back any store server that is
-down, and try again before you use --accept-loss. docs/registry.md has the details.`,
+down, and try again before you use --accept-loss. docs/recovery.md has the details.`,
 		Args: takes(0),
 	}
 	access := directAccessFlags(cmd)

@@ -24,7 +24,7 @@
 // A rebuild begins a new generation, whose revisions and claims start again. It first puts a closure, which says that the
 // last generation is over, and then looks at the catalog's end again. A writer first puts its segment, and then looks for
 // a closure before it raises the mark. So either the rebuild sees the segment, or the writer sees the closure.
-// docs/registry.md says what a rebuild promises.
+// docs/protocol.md says what a rebuild promises.
 package catalog
 
 import (

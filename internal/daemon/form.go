@@ -78,7 +78,7 @@ func (d *daemon) refuseSecondCluster(ctx context.Context) error {
 	// and a node that has served in a second one must be able to return to the first.
 	mayBeOther := state.Generation == 0 || state.Generation == 1 && named && complete
 	if mayBeOther && own != d.registry.Identity() {
-		return fmt.Errorf("%w than the one in which this node has served: see \"A second cluster\" in docs/registry.md. "+
+		return fmt.Errorf("%w than the one in which this node has served: see \"A second cluster\" in docs/recovery.md. "+
 			"If this node is meant to change clusters, delete %s", catalog.ErrForeign, path)
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry/logged"
 )
 
-// This file gives the node its log. See docs/node-log.md. The times are judgements.
+// This file gives the node its log. See docs/protocol.md. The times are judgements.
 const (
 	// firstLogWait is how long a start waits for the first log. A node starts even while the store refuses the catalog.
 	firstLogWait = 2 * time.Second

@@ -21,7 +21,7 @@ import (
 var ErrLogChanged = errors.New("the node's log key has changed")
 
 // NodeLogs has the calls for the keys that name nodes' logs. sealing.go has those that end another node's incarnations.
-// docs/node-log.md states the protocol, and package logged has the node's own side of it.
+// docs/protocol.md states the protocol, and package logged has the node's own side of it.
 type NodeLogs struct{ r *Registry }
 
 // NodeLogs returns the calls for nodes' logs.

@@ -1,6 +1,6 @@
 /*
  * One incarnation, while its node changes logs, falls back to the registry, and comes back from it.
- * docs/node-log.md states the protocol.
+ * docs/protocol.md states the protocol.
  *
  * A place is where the node spends request ids: a log, or the registry. A log is one fenced set here, as log_seal.pml allows.
  * An append that fails may still be found by a seal. No lease is ever checked, so the actor may be reaped or deleted at any time.

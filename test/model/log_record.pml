@@ -1,6 +1,6 @@
 /*
  * What a node's log must say, so that a reap can write the record that a deliver and a hold in the registry would have left:
- * the ids, the seq, the epoch and the rollback. docs/node-log.md states the protocol.
+ * the ids, the seq, the epoch and the rollback. docs/protocol.md states the protocol.
  *
  * One actor stays held while it sleeps. Requests overlap, and their appends do too. The guest may work with no request.
  * The guest or the node may crash at any time, and a later incarnation may use the same log. A reap may find entries that

@@ -1,6 +1,6 @@
 package main
 
-// logBugs break the rules of docs/node-log.md.
+// logBugs break the rules of docs/protocol.md.
 var logBugs = []bug{
 	{
 		promise: 1, name: "log-drops-the-mark",

@@ -1,5 +1,5 @@
 // Package logged is the registry as a node uses it when that node can have a log. A deliver and a hold are appended to the
-// log, and a confirm checks that the log is open, so none of them calls the registry. docs/node-log.md states the protocol.
+// log, and a confirm checks that the log is open, so none of them calls the registry. docs/protocol.md states the protocol.
 //
 //	logged.go    has the steps and the gate
 //	live.go      keeps what the node would have to carry to another log

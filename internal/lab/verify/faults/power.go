@@ -34,7 +34,7 @@ func oldMember() round {
 // lostRegistry is one round, in which every member loses its disk, and the registry is rebuilt from the store.
 //
 // Three nodes die with their work unsaved. The fourth stops in order, and so brings the catalog up to date. Otherwise the
-// rebuild could forget the ids of the last moment's requests, as docs/registry.md says, and the checker allows no id to run twice.
+// rebuild could forget the ids of the last moment's requests, as docs/protocol.md says, and the checker allows no id to run twice.
 func lostRegistry() round {
 	return round{length: time.Second, outage: true, node: "node-1", faults: []targetedFault{
 		{powerOff, node1},

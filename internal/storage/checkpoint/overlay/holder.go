@@ -36,7 +36,8 @@ const (
 )
 
 // Pool is a node's room for unsaved pages. They are kept in RAM up to a limit, and beyond that they spill to files.
-// Once half of that RAM is taken, new pages are compressed: a spilled page crosses the disk twice, ahead of the syncs that answers wait for.
+// Once half of that RAM is taken, new pages are compressed. A spilled page crosses the disk twice, ahead of the syncs
+// that answers wait for.
 type Pool struct {
 	Dir   string            // Dir is the folder for the spill files.
 	Limit int64             // Limit is how many bytes are held in RAM before pages spill.
