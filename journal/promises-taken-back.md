@@ -4,7 +4,7 @@
 
 A model that listed the promises of commit f4491082 found 46 places, T1 to T46, where a page limits or contradicts a promise. We read each against today's pages.
 The aim was to make the stronger promise true. Where that needs a feature or speed work, would change the public API, or cannot be done, the limit now stands beside the promise.
-This table rests on reading, but for T8's sync, which we lost in two of two crashes. An id links to its fix, or to the attempts if it is still among [the known issues](../README.md#known-issues).
+This table rests on reading, but for T8's sync, which we lost in two of two crashes. An id links to its fix, or to the attempts if it is still among [the known issues](../docs/known-issues.md).
 
     sudo make test-known-bugs
 

@@ -18,8 +18,8 @@ empty :=
 any = ^($(subst $(empty) $(empty),|,$(strip $(1))))$$
 TEST_NAMES := sed -n 's/^func \(Test[A-Za-z0-9_]*\)(t .*/\1/p'
 
-# The tests of open bugs are expected to fail: see test/knownbug. The README names them all, and internal/lint checks that.
-KNOWN_BUG_TESTS = $(shell grep -E '^\| [A-Z]+-[0-9]+ ' README.md | grep -oE '\bTest[A-Z]\w+')
+# The tests of open bugs are expected to fail: see test/knownbug. The known issues name them all, and internal/lint checks that.
+KNOWN_BUG_TESTS = $(shell grep -E '^\| [A-Z]+-[0-9]+ ' docs/known-issues.md | grep -oE '\bTest[A-Z]\w+')
 
 # test/queue makes every other target that the tests need, beside the tests that do not need it.
 # TESTS chooses packages and tests: make test TESTS='-run Fork ./test'. For the rest: make test TESTS=-help

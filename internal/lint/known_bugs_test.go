@@ -13,7 +13,7 @@ const bugID = `[A-Z]{2,3}-\d+`
 var (
 	// bugMark matches a call of package knownbug, a script that is played, and a line of a table of cases that are expected to fail.
 	bugMark = regexp.MustCompile(`(?m)(?:(?:knownbug\.\w+|\tplay|\tplayHeavy)\(t, |^\t"[a-z-]+": +)"(` + bugID + `)"`)
-	// bugRow matches a row of the README's known issues, and captures its first and last cells.
+	// bugRow matches a row of the known issues, and captures its first and last cells.
 	bugRow       = regexp.MustCompile(`(?m)^\| (` + bugID + `) \|.*\| (.+) \|$`)
 	testInCell   = regexp.MustCompile("`(Test\\w+)")
 	testFunction = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
@@ -47,28 +47,28 @@ func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
 	marked, tests := captures(bugMark, source.String()), captures(testFunction, source.String())
 
 	listed := map[string]bool{}
-	for _, row := range bugRow.FindAllStringSubmatch(textOf(t, "../../README.md"), -1) {
+	for _, row := range bugRow.FindAllStringSubmatch(textOf(t, "../../docs/known-issues.md"), -1) {
 		id, named := row[1], captures(testInCell, row[2])
 		switch {
 		case listed[id]:
-			t.Errorf("README.md lists %s twice", id)
+			t.Errorf("known-issues.md lists %s twice", id)
 		case len(named) > 0 && !marked[id]:
-			t.Errorf("README.md names a test for %s, but no test is marked with it", id)
+			t.Errorf("known-issues.md names a test for %s, but no test is marked with it", id)
 		case len(named) == 0 && marked[id]:
-			t.Errorf("a test is marked with %s, but its row in README.md names none", id)
+			t.Errorf("a test is marked with %s, but its row in known-issues.md names none", id)
 		case len(named) == 0:
-			t.Errorf("README.md lists %s, but no test is marked with it", id)
+			t.Errorf("known-issues.md lists %s, but no test is marked with it", id)
 		}
 		listed[id] = true
 		for test := range named {
 			if !tests[test] {
-				t.Errorf("README.md names %s for %s, but there is no such test", test, id)
+				t.Errorf("known-issues.md names %s for %s, but there is no such test", test, id)
 			}
 		}
 	}
 	for id := range marked {
 		if !listed[id] {
-			t.Errorf("a test is marked with %s, but the known issues of README.md do not list that", id)
+			t.Errorf("a test is marked with %s, but known-issues.md does not list that", id)
 		}
 	}
 }

@@ -2,7 +2,7 @@
 // Its failure is logged and does not fail the suite. Nor does a pass, since some of these bugs depend on timing.
 //
 // With KNOWN_BUGS=fail in the environment, a marked test fails like any other. A fix takes the mark off.
-// The README lists every marked bug, and a test in internal/lint checks that.
+// docs/known-issues.md lists every marked bug, and a test in internal/lint checks that.
 package knownbug
 
 import (

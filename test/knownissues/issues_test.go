@@ -2,7 +2,7 @@ package knownissues
 
 import "testing"
 
-// The tests are in the order of the README. One whose script needs `make old-builds` has OldBuild in its name.
+// The tests are in the order of docs/known-issues.md. One whose script needs `make old-builds` has OldBuild in its name.
 
 func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")

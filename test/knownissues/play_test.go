@@ -1,4 +1,4 @@
-// Package knownissues shows open bugs on real clusters. Each test plays one script of testdata, and has a row in the README.
+// Package knownissues shows open bugs on real clusters. Each test plays one script of testdata, and has a row in the known issues.
 // A fix deletes the test, its script and its row. testdata/rigs/script.py says how to run a script by hand.
 package knownissues
 
