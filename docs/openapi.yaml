@@ -12,6 +12,7 @@ security:
 paths:
   /v1/actors:
     get:
+      operationId: listActors
       summary: List actors by id
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
@@ -38,6 +39,7 @@ paths:
                   next: {type: string}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: createActors
       summary: Register many actors
       requestBody:
         required: true
@@ -60,6 +62,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/ID"
     put:
+      operationId: createActor
       summary: Register an actor
       requestBody:
         required: true
@@ -84,6 +87,7 @@ paths:
         "201": {$ref: "#/components/responses/Actor"}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: updateActor
       summary: Change an actor's own limits, its labels or its expiry, with no reboot
       parameters:
         - $ref: "#/components/parameters/Wait"
@@ -110,11 +114,13 @@ paths:
         "200": {$ref: "#/components/responses/Actor"}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: getActor
       summary: Describe an actor, without waking it
       responses:
         "200": {$ref: "#/components/responses/Actor"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteActor
       summary: Fence an actor, and free its storage
       parameters:
         - {name: uid, in: query, schema: {type: string}, description: "Delete only the actor whose GET had this in its header Torpor-Uid."}
@@ -134,6 +140,7 @@ paths:
       - $ref: "#/components/parameters/Wait"
       - $ref: "#/components/parameters/ExpectRollbacks"
     post:
+      operationId: callActor
       summary: Hand a request to an actor, and wake it if need be
       description: Every other method is passed on in the same way.
       requestBody:
@@ -156,6 +163,7 @@ paths:
 
   /v1/actors/{id}/pause:
     post:
+      operationId: pauseActor
       summary: Save an actor, and free its worker
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -168,6 +176,7 @@ paths:
 
   /v1/actors/{id}/resume:
     post:
+      operationId: resumeActor
       summary: Wake an actor ahead of need
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -179,6 +188,7 @@ paths:
 
   /v1/actors/{id}/prefetch:
     post:
+      operationId: prefetchActor
       summary: Hint that a request is coming, so that the actor is brought into RAM
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -189,6 +199,7 @@ paths:
 
   /v1/actors/{id}/reboot:
     post:
+      operationId: rebootActor
       summary: End an actor's processes, and start its command afresh on the same files
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -215,6 +226,7 @@ paths:
 
   /v1/actors/{id}/rewind:
     post:
+      operationId: rewindActor
       summary: Take an actor back to one of its snapshots or fallbacks, under the same id
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -247,6 +259,7 @@ paths:
 
   /v1/actors/{id}/export:
     post:
+      operationId: exportActor
       summary: Read an actor as one file, with its memory, or its files alone as a tar
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -266,6 +279,7 @@ paths:
 
   /v1/actors/{id}/import:
     post:
+      operationId: importActor
       summary: Make an actor from an exported one
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -290,6 +304,7 @@ paths:
 
   /v1/actors/{id}/fork:
     post:
+      operationId: forkActor
       summary: Make new actors with this one's memory, processes and files
       parameters:
         - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: Only a repeat with the same key may find its name taken.}
@@ -319,6 +334,7 @@ paths:
 
   /v1/actors/{id}/snapshot:
     post:
+      operationId: snapshotActor
       summary: Make a warm template of an actor
       parameters:
         - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: Only a repeat with the same key may find its name taken.}
@@ -341,6 +357,7 @@ paths:
 
   /v1/actors/{id}/logs:
     get:
+      operationId: readLogs
       summary: Read the latest of an actor's stdout and stderr, without waking it
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -356,6 +373,7 @@ paths:
 
   /v1/actors/{id}/timers:
     get:
+      operationId: listTimers
       summary: List an actor's timers, the earliest first
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -382,6 +400,7 @@ paths:
 
   /v1/actors/{id}/timers/{name}:
     delete:
+      operationId: cancelTimer
       summary: Cancel a timer that the guest has set
       parameters:
         - $ref: "#/components/parameters/ID"
@@ -392,6 +411,7 @@ paths:
 
   /v1/templates:
     get:
+      operationId: listTemplates
       summary: List templates
       responses:
         "200":
@@ -410,6 +430,7 @@ paths:
     parameters:
       - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     put:
+      operationId: createTemplate
       summary: Make a template, and boot it once
       requestBody:
         required: true
@@ -428,6 +449,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Template"}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: shareTemplate
       summary: Share a template with every tenant, or make it private
       requestBody:
         required: true
@@ -446,6 +468,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Template"}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteTemplate
       summary: Delete a template that no actor uses
       responses:
         "204": {description: It is gone.}
@@ -453,11 +476,13 @@ paths:
 
   /v1/build-cache:
     get:
+      operationId: listBuildCache
       summary: List the steps that builds of templates have cached. Each is deleted as a template is
       responses:
         "200": {$ref: "#/components/responses/BuildCache"}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: useBuildCache
       summary: Note that a build uses some cached steps now, and return those that exist
       requestBody:
         required: true
@@ -484,6 +509,7 @@ paths:
 
   /v1/builds:
     get:
+      operationId: listBuilds
       summary: List the sandbox builds that nodes boot on, that templates need, or that are retired
       responses:
         "200":
@@ -510,11 +536,13 @@ paths:
     parameters:
       - {name: build, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     post:
+      operationId: retireBuild
       summary: Have every node refuse to wake an actor on a sandbox build
       responses:
         "204": {description: It is retired.}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: unretireBuild
       summary: Let nodes wake actors on it again
       responses:
         "204": {description: It is not retired.}
@@ -522,6 +550,7 @@ paths:
 
   /v1/tokens:
     post:
+      operationId: createToken
       summary: Make a token
       requestBody:
         required: true
@@ -546,6 +575,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Token"}}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: listTokens
       summary: List the tokens that still work
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
@@ -565,6 +595,7 @@ paths:
 
   /v1/tokens/{token}:
     delete:
+      operationId: revokeToken
       summary: Revoke a token, and all that were made from it
       parameters:
         - {name: token, in: path, required: true, schema: {type: string}, description: Its id.}
@@ -574,6 +605,7 @@ paths:
 
   /v1/tenants:
     get:
+      operationId: listTenants
       summary: List the tenants by name
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 100}, description: At most 1000 are returned.}
@@ -595,6 +627,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/Tenant"
     put:
+      operationId: createTenant
       summary: Make a tenant
       requestBody:
         required: true
@@ -611,6 +644,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Tenant"}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: updateTenant
       summary: Change a tenant's quotas and limits
       requestBody:
         required: true
@@ -623,6 +657,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Tenant"}}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: getTenant
       summary: Describe a tenant
       responses:
         "200":
@@ -631,6 +666,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Tenant"}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteTenant
       summary: Delete a tenant that has no actors or templates, with its tokens, secrets, usage and webhook
       responses:
         "204": {description: It is gone.}
@@ -638,6 +674,7 @@ paths:
 
   /v1/tenants/{tenant}/usage:
     get:
+      operationId: getTenantUsage
       summary: Add up what a tenant has, and what its actors have ever used
       parameters:
         - $ref: "#/components/parameters/Tenant"
@@ -652,6 +689,7 @@ paths:
     parameters:
       - {name: tenant, in: query, schema: {type: string}, description: "Whose webhook. It defaults to the token's own, and only an admin may name another."}
     put:
+      operationId: setWebhook
       summary: Set the webhook, which is sent an Event in each request
       requestBody:
         required: true
@@ -671,6 +709,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Webhook"}}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: getWebhook
       summary: Describe the webhook, and how its deliveries go
       responses:
         "200":
@@ -679,6 +718,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Webhook"}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteWebhook
       summary: Delete the webhook, and the events that wait for it
       responses:
         "204": {description: It is gone.}
@@ -686,6 +726,7 @@ paths:
 
   /v1/secrets:
     get:
+      operationId: listSecrets
       summary: List the secrets of the token's owner, without their values
       parameters:
         - $ref: "#/components/parameters/Owner"
@@ -709,6 +750,7 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.-]{0,127}$"}}
       - $ref: "#/components/parameters/Owner"
     put:
+      operationId: setSecret
       summary: Make a secret that nodes add to guests' requests, or replace its value
       requestBody:
         required: true
@@ -730,6 +772,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Secret"}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteSecret
       summary: Delete a secret
       responses:
         "204": {description: Each request that needs it is refused from now on.}
@@ -739,6 +782,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/ID"
     get:
+      operationId: getTimeline
       summary: Read an actor's latest wakes, checkpoints, moves and rollbacks
       responses:
         "200":
@@ -768,6 +812,7 @@ paths:
 
   /v1/revision:
     get:
+      operationId: getRevision
       summary: Get a revision that covers every actor which exists
       parameters:
         - $ref: "#/components/parameters/Revision"
@@ -785,6 +830,7 @@ paths:
 
   /v1/overview:
     get:
+      operationId: getOverview
       summary: Read the whole cluster's tiers, wakes, queues and workers
       responses:
         "200":
@@ -795,6 +841,7 @@ paths:
 
   /v1/nodes:
     get:
+      operationId: listNodes
       summary: List the live nodes
       responses:
         "200":
@@ -814,6 +861,7 @@ paths:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}
     get:
+      operationId: getNode
       summary: Describe a live node
       responses:
         "200":
@@ -827,6 +875,7 @@ paths:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}
     post:
+      operationId: drainNode
       summary: Have a node hand its actors over and take no more
       parameters:
         - {name: streams, in: query, description: How long open streams may go on., schema: {type: string, default: 30s}}
@@ -839,6 +888,7 @@ paths:
               schema: {$ref: "#/components/schemas/Node"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: undrainNode
       summary: Have a node take actors again
       responses:
         "200":
@@ -850,6 +900,7 @@ paths:
 
   /v1/members:
     get:
+      operationId: listMembers
       summary: Examine every process of the cluster
       parameters:
         - {name: machine, in: query, description: Ask only whether this machine may stop., schema: {type: string}}
@@ -893,6 +944,7 @@ paths:
 
   /v1/upgrade/finish:
     post:
+      operationId: finishUpgrade
       summary: Raise the cluster's format to that of its programs
       description: It gives 409 while any process is down, or runs an earlier release.
       responses:
@@ -908,6 +960,7 @@ paths:
 
   /readyz:
     get:
+      operationId: checkReadiness
       summary: Whether a load balancer should use this node
       security: []
       responses:
@@ -916,6 +969,7 @@ paths:
 
   /metrics:
     get:
+      operationId: readMetrics
       summary: This node's metrics
       responses:
         "200": {description: Prometheus text.}
@@ -923,6 +977,7 @@ paths:
 
   /healthz:
     get:
+      operationId: checkLiveness
       summary: Liveness
       security: []
       responses:

@@ -41,6 +41,9 @@ func TestTheSpecHasEveryCallAndNoOther(t *testing.T) {
 			if !strings.Contains(path, "/http/") && !slices.Equal(documented, taken) {
 				t.Errorf("%s takes %q, but docs/openapi.yaml says %q", call, taken, documented)
 			}
+			if op.OperationID == "" { // Validate has checked that no id is used twice.
+				t.Errorf("%s %s needs an operationId, which names it in generated clients", method, path)
+			}
 			if op.Responses.Default() == nil && op.Security == nil {
 				t.Errorf(`%s %s needs the response default: {$ref: "#/components/responses/Problem"}`, method, path)
 			}
