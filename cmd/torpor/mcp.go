@@ -1,0 +1,37 @@
+package main
+
+import (
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/spf13/cobra"
+
+	"github.com/torpor-dev/torpor/internal/admin/mcpserver"
+)
+
+func init() { register("", mcpCommand) }
+
+func mcpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "mcp",
+		Short: "Offer sandboxes to an AI agent, as a server of the Model Context Protocol",
+		Long: `Offer sandboxes to an AI agent, as a server of the Model Context Protocol on standard input and output.
+
+The agent can make, fork and rewind sandboxes, and run commands and handle files in them.
+It can do whatever TORPOR_TOKEN allows, so give it a token for one tenant or prefix.`,
+		Example: "  torpor mcp",
+		Args:    takes(0),
+	}
+	waitFlag(cmd, time.Minute)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		plain, err := newClient()
+		if err != nil {
+			return err
+		}
+		limit, _ := cmd.Flags().GetDuration("wait")
+		api := plain.Retrying(otherRouters(plain.URL)...)
+		api.KeepTrying = func(_ error, _ int, spent time.Duration) bool { return spent < limit }
+		return mcpserver.New(api, release, limit).Run(cmd.Context(), &mcp.StdioTransport{})
+	}
+	return cmd
+}

@@ -1,0 +1,131 @@
+package clients
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// A fault is what a link does to one call.
+type fault int
+
+const (
+	noFault     fault = iota
+	loseAnswer        // The call has its effect, and then the connection is reset.
+	cutAnswer         // The connection is reset after cutAfter bytes of the answer's body.
+	goSilent          // The call has its effect, and then the link carries nothing more, not even a reset.
+	failAsProxy       // The call has its effect, and the client gets a load balancer's 502.
+)
+
+const cutAfter = 100_000
+
+// links stand between a client and the routers. They pass each call on once, and can lose its answer.
+type links struct {
+	urls []string
+
+	mu      sync.Mutex
+	planned map[string]fault // planned has a fault for the next call whose path ends with the key.
+}
+
+func newLinks(t testing.TB) *links {
+	l := &links{planned: map[string]fault{}}
+	for _, router := range cluster.Info().Routers {
+		ended := make(chan struct{})
+		server := httptest.NewServer(&link{links: l, router: router, ended: ended})
+		t.Cleanup(func() {
+			close(ended)
+			server.CloseClientConnections()
+			server.Close()
+		})
+		l.urls = append(l.urls, server.URL)
+	}
+	return l
+}
+
+// plan has a fault strike the next call of a path that the cluster answers with a success. The test fails if there is none.
+func (l *links) plan(t *testing.T, pathEnd string, f fault) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.planned[pathEnd] = f
+	t.Cleanup(func() {
+		if l.take(pathEnd) != noFault {
+			t.Errorf("no call of %s met its fault", pathEnd)
+		}
+	})
+}
+
+func (l *links) take(path string) fault {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for end, f := range l.planned {
+		if strings.HasSuffix(path, end) {
+			delete(l.planned, end)
+			return f
+		}
+	}
+	return noFault
+}
+
+type link struct {
+	*links
+	router string
+	ended  chan struct{}
+	silent atomic.Bool
+}
+
+// onward keeps no connections, because net/http would repeat a request on one that breaks.
+var onward = &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+
+func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if l.silent.Load() {
+		<-l.ended
+		return
+	}
+	req, _ := http.NewRequestWithContext(r.Context(), r.Method, l.router+r.RequestURI, r.Body)
+	req.Header = r.Header
+	req.ContentLength = r.ContentLength
+	resp, err := onward.RoundTrip(req)
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	defer resp.Body.Close()
+	f := noFault
+	if resp.StatusCode/100 == 2 {
+		f = l.take(r.Method + " " + r.URL.Path)
+	}
+	if f != noFault && f != cutAnswer {
+		_, _ = io.Copy(io.Discard, resp.Body)
+	}
+	var body io.Reader = resp.Body
+	switch f {
+	case loseAnswer:
+		panic(http.ErrAbortHandler)
+	case failAsProxy:
+		http.Error(w, "bad gateway", http.StatusBadGateway)
+		return
+	case goSilent:
+		l.silent.Store(true)
+		<-l.ended
+		return
+	case cutAnswer:
+		body = io.LimitReader(body, cutAfter)
+	}
+	for name, values := range resp.Header {
+		w.Header()[name] = values
+	}
+	w.WriteHeader(resp.StatusCode)
+	if _, err := io.Copy(flushing{w}, body); err != nil || f == cutAnswer {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+type flushing struct{ w http.ResponseWriter }
+
+func (f flushing) Write(p []byte) (int, error) {
+	defer f.w.(http.Flusher).Flush()
+	return f.w.Write(p)
+}
