@@ -14,7 +14,7 @@ A `dup2` sent one, but only `close` went on waiting for it after a save. A `clos
 
 With patch 0602, an open file remembers that it was written, and keeps its flush. An exit, a `dup2` and a `close_range` send that first, and wait for it through any stop, before they change anything.
 An `execve` does so once it can no longer fail and the other threads have ended, so that no write follows the flush.
-A process that has `/dev/fuse` open does not, since it might wait for itself. A fatal signal ends the wait.
+A fatal signal ends the wait.
 
 ## Test
 
@@ -32,6 +32,14 @@ A guest that has written no FUSE file pays one atomic load at each of the four. 
 We thought that an exit would miss a written file behind an overlay. There is no such file: an overlay writes only to its upper layer, and gVisor refuses FUSE as one, with `EINVAL`.
 The case `is_no_upper_layer` fails if that changes.
 
-## What is left
+## A process that has `/dev/fuse` open
 
-By reading, a process that has `/dev/fuse` open still sends no flush at an exit or an `execve`, even for a file on another server's mount. A save can cut the flush of its `close_range` short.
+The first fix sent no flush for such a process, even to another server, since it might wait for itself. So a child that had merely inherited the device lost its file.
+With patch 0670, an exit or an `execve` closes its devices first. If no other process has one, the connection ends, and with it the wait. Otherwise the other process answers.
+To count the holders would not do: two that exit at once would each wait for the other.
+
+A device that outlasts an `execve`, or that is in the range of a `close_range`, may be its connection's only one. Its files get their flush, but that early wait is left out.
+
+    go test ./test -run TestAProcessThatHasDevFuseOpenFlushesItsFUSEFiles
+
+Without the patch, the cases whose names begin with `holder` fail. `only_server_ends` shows that nothing hangs.
