@@ -272,6 +272,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [fleet-collapse](fleet-collapse.md): why a fleet of 1,000 nodes collapses.
 - [full-count](full-count.md): the steps of the run at the full count.
 - [where-the-time-goes](where-the-time-goes.md): the limit, the tail and what the machines did, at the full count and at the real size.
+- [hundredth](hundredth.md): real sizes and real ratios together, on real machines.
 - [fleet-costs](fleet-costs.md): what 1,000 nodes cost at rest, and after an outage.
 - [outages-make-no-work](outages-make-no-work.md): fewer connections and takeovers while the store is down, and a mended fleet.
 - [partial-cuts](partial-cuts.md): a node that cannot serve takes no wakes.

@@ -25,7 +25,7 @@ Run size on your own machine, and copy its folder, bin/ and the root file system
 fill, load and audit in that order, each on all machines at once. Then fetch the folders of --out, and run report.`
 	cmd.AddCommand(
 		fullCountSizeCommand(),
-		fullCountStep("setup", "Start this machine's processes, found the cluster and make the template", (*fullcount.Machine).Setup),
+		fullCountSetupCommand(),
 		fullCountStep("register", "Register the actors that get no request", (*fullcount.Machine).Register),
 		fullCountStep("fill", "Fill the active actors, and the cold ones of the storm", (*fullcount.Machine).Fill),
 		fullCountLoadCommand(),
@@ -38,7 +38,7 @@ fill, load and audit in that order, each on all machines at once. Then fetch the
 
 func fullCountSizeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "size --plan DIR [--rehearsal DIR] [--servers N]",
+		Use:   "size --plan DIR [--rehearsal DIR] [--servers N] [--hundredth]",
 		Short: "Work out the machines, cores and disk that a run needs, and write its plan",
 		Args:  takes(0),
 	}
@@ -50,8 +50,21 @@ func fullCountSizeCommand() *cobra.Command {
 	f.IntVar(&order.Cores, "cores", 8, "cores of each machine")
 	f.Var((*size)(&order.Disk), "disk", "disk space that the run may use on each machine")
 	f.IntVar(&order.Registered, "registered", fullcount.FullRegistered, "how many actors to register")
+	hundredth := f.Bool("hundredth", false, "plan a hundredth of the count, with actors of the real size")
 	cmd.MarkFlagRequired("plan")
+	cmd.MarkFlagsMutuallyExclusive("hundredth", "rehearsal")
+	cmd.MarkFlagsMutuallyExclusive("hundredth", "servers")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *hundredth {
+			plan, err := fullcount.Hundredth(order)
+			if err != nil {
+				return err
+			}
+			if err := plan.Write(*dir); err != nil {
+				return err
+			}
+			return plan.Describe(cmd.OutOrStdout())
+		}
 		costs := fullcount.Unrehearsed
 		if len(*rehearsal) > 0 {
 			result, err := fullcount.Merge(*rehearsal...)
@@ -85,7 +98,7 @@ func fullCountStep(name, short string, step func(*fullcount.Machine, context.Con
 	f.IntVar(&cfg.Place, "place", 0, "where this machine is in --machines, from 0")
 	f.StringVar(&cfg.Out, "out", "", "`folder` for this machine's records")
 	f.StringVar(&cfg.Dir, "dir", "/var/tmp", "`folder` in which to make one for this machine's data")
-	f.StringVar(&cfg.Rootfs, "rootfs", "", "a `tar` with python3 (default: the small one from make rootfs)")
+	f.StringVar(&cfg.Rootfs, "rootfs", "", "a `tar` with python3, and node for a hundredth (default: the small one from make rootfs)")
 	f.DurationVar(&cfg.Limit, "limit", 9*time.Minute, "give up after this long")
 	for _, required := range []string{"plan", "machines", "place", "out"} {
 		cmd.MarkFlagRequired(required)
@@ -108,6 +121,14 @@ func fullCountStep(name, short string, step func(*fullcount.Machine, context.Con
 	return cmd
 }
 
+func fullCountSetupCommand() *cobra.Command {
+	var roomy bool
+	cmd := fullCountStep("setup", "Start this machine's processes, found the cluster and make the template",
+		func(m *fullcount.Machine, ctx context.Context) error { return m.Setup(ctx, roomy) })
+	cmd.Flags().BoolVar(&roomy, "roomy", false, "give the nodes three times the plan's workers and RAM, for a quicker fill or audit")
+	return cmd
+}
+
 func fullCountLoadCommand() *cobra.Command {
 	var (
 		at    int64
@@ -118,12 +139,17 @@ func fullCountLoadCommand() *cobra.Command {
 		return m.Load(ctx, time.Unix(at, 0), times, cmd.Flags().Args())
 	})
 	cmd.Use += " --at TIME PHASE[=LENGTH]..."
-	cmd.Long = cmd.Short + `. The active actors' traffic goes on through all of them.
+	cmd.Long = cmd.Short + `. The active actors' traffic goes on through all but thrash.
 
-  steady  5m     nothing else happens
+  steady  5m     nothing else happens; 10m in a hundredth
   storm   1m30s  the cold actors wake in its first two thirds
   stall   1m     the last server but one stops for a third of it
-  loss    2m     the last server falls silent, and is then killed`
+  cut     1m     the same server reaches only the clients for a third of it; this needs nft
+  loss    2m     the last server falls silent, and is then killed
+  leader  1m     the registry's leader falls silent for a third of it, and is then killed and started again
+  writer  1m     the same befalls the server whose node writes the catalog
+  power   1m     you cut a member's power when a sixth of it has passed, and run setup there after half
+  thrash  1m40s  30 actors for each worker are called in turn, at up to twice what the workers could serve`
 	cmd.Args = cobra.MinimumNArgs(1)
 	cmd.Flags().Int64Var(&at, "at", 0, "when to begin, in Unix `seconds`: the same on every machine, and after the last has this command")
 	cmd.Flags().Float64Var(&times, "times", 1, "multiplies the plan's rate")

@@ -70,6 +70,7 @@ def main() -> None:
                 # Milliseconds with a request in flight, and sectors read and written.
                 "disk": [sum(int(r[i]) for r in disks) for i in (12, 5, 9)],
                 "sent": {r[0].rstrip(":"): int(r[9]) for r in rows("/proc/net/dev")[2:] if int(r[9]) > 1 << 20},
+                "received": {r[0].rstrip(":"): int(r[1]) for r in rows("/proc/net/dev")[2:] if int(r[1]) > 1 << 20},
                 "stalled": [int(rows(f"/proc/pressure/{of}")[0][4].removeprefix("total=")) for of in ("cpu", "io")],
                 "ticks": ticks(names),
                 "metrics": metrics(sys.argv[2]) if len(sys.argv) > 2 and n % 3 == 0 else {},

@@ -49,6 +49,9 @@ def use(samples: list[Row], begin: float, end: float) -> Row:
         "disk busy": (last["disk"][0] - first["disk"][0]) / 1000 / length,
         "a task waits for a processor": (last["stalled"][0] - first["stalled"][0]) / 1e6 / length,
         "sent, MB/s": (last["sent"].get("eth0", 0) - first["sent"].get("eth0", 0)) / 1e6 / length,
+        "received, MB/s": (last.get("received", {}).get("eth0", 0) - first.get("received", {}).get("eth0", 0)) / 1e6 / length,
+        "read, MB/s": (last["disk"][1] - first["disk"][1]) * 512 / 1e6 / length,
+        "written, MB/s": (last["disk"][2] - first["disk"][2]) * 512 / 1e6 / length,
     }
 
 
@@ -71,14 +74,34 @@ def print_requests(name: str, requests: list[Row]) -> None:
           + f"; hold {mean(r.get('hold_ms', 0) for r in requests):.0f}; {dict(tiers)}")
 
 
+def rung_of(request: Row) -> str:
+    from_packs = request["woke_from"] in ("disk", "remote")
+    return str(request["woke_from"]) + (", near" if request.get("near") else ", far") * from_packs
+
+
+def print_kinds(served: list[Row]) -> None:
+    """Splits a phase of the real size by rung, by kind of actor, and by both. The requests are in the order of their latency."""
+    for key in (rung_of, lambda r: r["guest"], lambda r: f"{rung_of(r)}; {r['guest']}"):
+        for kind in sorted(set(map(key, served))):
+            own = [r for r in served if key(r) == kind]
+            times = [r["latency_ms"] for r in own]
+            print(f"  {kind}: {len(own)} requests, p50 {at_share(times, 0.5):.0f}, p90 {at_share(times, 0.9):.0f},",
+                  f"p99 {at_share(times, 0.99):.0f}, {sum(t >= 500 for t in times)} of 500 ms or more")
+            print_requests("  typical", own[len(own) * 45 // 100:len(own) * 55 // 100 + 1])
+            print_requests("  slowest 1%", own[len(own) * 99 // 100:])
+
+
 def print_phase(name: str, requests: list[Row], begin: float, end: float, machines: dict[int, list[Row]]) -> None:
     served = sorted((r for r in requests if "error" not in r), key=lambda r: float(r["latency_ms"]))
+    if not served:
+        print(f"{name}: none of {len(requests)} requests was served")
+        return
     times = [r["latency_ms"] for r in served] + [float("inf")] * (len(requests) - len(served))
     print(f"{name}: {len(requests)} requests, {len(requests) - len(served)} unserved; p50 {at_share(times, 0.5):.0f},",
           f"p90 {at_share(times, 0.9):.0f}, p99 {at_share(times, 0.99):.0f}; holds keep",
           f"{sum(r.get('hold_ms', 0) for r in requests) / 1000 / (end - begin):.0f} cores busy")
     slowest = served[len(served) * 99 // 100:]
-    print_requests("typical (p45 to p55)", served[len(served) * 45 // 100:len(served) * 55 // 100])
+    print_requests("typical (p45 to p55)", served[len(served) * 45 // 100:len(served) * 55 // 100 + 1])
     print_requests("slowest 1%", slowest)
     by_server = collections.defaultdict(list)
     for r in served:
@@ -92,6 +115,10 @@ def print_phase(name: str, requests: list[Row], begin: float, end: float, machin
     print_use("the other servers", [u for place, u in uses.items() if place not in dict(slow)])
     print_use("the worst tenth", [uses[place] for place, _ in slow])
     print_use("the registry", [use(machines[place], begin, end) for place in range(3)])
+    if "guest" in served[0]:
+        print_kinds(served)
+        for place, samples in sorted(machines.items()):
+            print_use(f"machine {place}", [use(samples, begin, end)])
     if all(r.get("group") == "storm" for r in requests):
         ends = [max(r["ends"] for r in own) - begin for own in by_server.values()]
         print("  servers' last answers, s from the start, half / 90% / last:", spread(ends, ".1f"))

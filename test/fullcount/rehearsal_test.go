@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,20 +25,27 @@ func TestMain(m *testing.M) { rig.Main(m, nil) }
 // machines are network namespaces on one bridge, which leads nowhere else. They end with the namespace of the tests.
 type machines struct {
 	t     *testing.T
+	name  string
 	dir   string
 	hosts []string
 }
 
+// sets counts the sets of machines, each of which has a bridge of its own.
+var sets atomic.Int32
+
+func (m *machines) namespace(place int) string { return fmt.Sprint(m.name, "-", place) }
+
 func newMachines(t *testing.T, dir string, count int) *machines {
-	m := &machines{t: t, dir: dir}
-	m.ip("link add name machines up type bridge")
+	m := &machines{t: t, dir: dir, name: fmt.Sprint("set", sets.Add(1))}
+	m.ip("link add name %s up type bridge", m.name)
 	for place := range count {
 		m.hosts = append(m.hosts, fmt.Sprint("10.1.0.", place+1))
-		m.ip("netns add machine-%d", place)
-		m.ip("link add name link-%d up master machines type veth peer name eth0 netns machine-%[1]d", place)
-		m.ip("-netns machine-%d address add %s/24 dev eth0", place, m.hosts[place])
-		m.ip("-netns machine-%d link set dev eth0 up", place)
-		m.ip("-netns machine-%d link set dev lo up", place)
+		ns := m.namespace(place)
+		m.ip("netns add %s", ns)
+		m.ip("link add name %s up master %s type veth peer name eth0 netns %[1]s", ns, m.name)
+		m.ip("-netns %s address add %s/24 dev eth0", ns, m.hosts[place])
+		m.ip("-netns %s link set dev eth0 up", ns)
+		m.ip("-netns %s link set dev lo up", ns)
 	}
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -66,7 +74,7 @@ func (m *machines) run(step string, args ...string) (string, error) {
 	for place := range m.hosts {
 		all.Go(func() {
 			own := fmt.Sprint(place)
-			argv := slices.Concat([]string{"--net=/run/netns/machine-" + own, rig.Program, "bench", "full-count", step,
+			argv := slices.Concat([]string{"--net=/run/netns/" + m.namespace(place), rig.Program, "bench", "full-count", step,
 				"--plan", filepath.Join(m.dir, "plan"), "--machines", strings.Join(m.hosts, ","), "--place", own,
 				"--dir", filepath.Join(m.dir, own), "--out", filepath.Join(m.dir, "out", own), "--limit", rig.Patience.String()}, args)
 			out, err := exec.Command("nsenter", argv...).CombinedOutput()

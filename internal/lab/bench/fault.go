@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -13,9 +14,27 @@ import (
 // outage is how long a fault lasts.
 const outage = 20 * time.Second
 
+// These are the groups of the requests that come during a storm or a fault, but have no part in it.
+const (
+	stormBystanders = "bystanders"
+	faultBystanders = "fault, others"
+)
+
+// Bystanders returns the phase's requests of those groups, as a phase of their own that has only rows.
+func (p Phase) Bystanders() Phase {
+	own := slices.DeleteFunc(slices.Clone(p.Samples), func(s Sample) bool { return s.Group != stormBystanders && s.Group != faultBystanders })
+	remote := slices.DeleteFunc(slices.Clone(own), func(s Sample) bool { return s.From != "remote" })
+	rows := []Row{newRow("all", own)}
+	if len(remote) > 0 {
+		rows = append(rows, newRow("remote", remote))
+	}
+	return Phase{Name: p.Name, Rows: rows}
+}
+
 // fault takes one node away for a while.
 type fault struct {
 	node   string
+	router string // router is the node's URL, if clients go on using that.
 	start  time.Time
 	length time.Duration
 	done   chan error
@@ -50,13 +69,15 @@ func (r *run) planFault(ctx context.Context, kind string, delay time.Duration) *
 // wait returns once the fault has been undone.
 func (f *fault) wait() error { return <-f.done }
 
-// group names the row of the report for a request, from when it was due and which node last ran its actor.
-func (f *fault) group(due time.Time, lastNode string) string {
+// group names the row of the report for a request, from when it was due, which node last ran its actor, and where it was sent.
+func (f *fault) group(due time.Time, lastNode, router string) string {
 	switch {
 	case due.Before(f.start) || due.After(f.start.Add(f.length)):
 		return "outside the fault"
 	case lastNode == f.node:
 		return "fault, its actors"
+	case f.router != "" && router == f.router:
+		return "fault, its router"
 	}
-	return "fault, others"
+	return faultBystanders
 }

@@ -26,20 +26,30 @@ func (r *run) findWarmTimes(ctx context.Context, shape model.Shape) (err error) 
 	if err := r.start(ctx, s); err != nil {
 		return err
 	}
-	times := map[string][]Millis{}
+	var samples []Sample
 	for range warmRequests {
 		sample := r.work(ctx, s, time.Now(), 0)
 		if sample.Error != "" {
 			return errors.New(sample.Error)
 		}
-		times[sample.Tool] = append(times[sample.Tool], sample.Timing["actor"])
+		samples = append(samples, sample)
 	}
 	r.checkAnswersOf(s)
-	r.warmTimes = map[string]Millis{}
-	for tool, took := range times {
-		r.warmTimes[tool] = spread(took).P50
-	}
+	r.warmTimes = medianWork(samples)
 	return nil
+}
+
+// medianWork returns the guests' median time before their holds, for each kind of request.
+func medianWork(samples []Sample) map[string]Millis {
+	times := map[string][]Millis{}
+	for _, s := range samples {
+		times[s.kind()] = append(times[s.kind()], s.Timing["actor"]-s.Stalled)
+	}
+	medians := map[string]Millis{}
+	for kind, took := range times {
+		medians[kind] = spread(took).P50
+	}
+	return medians
 }
 
 // idealJob is a request on a worker whose wakes are free.
@@ -88,7 +98,7 @@ func setFloors(samples []Sample, workers int, warmTimes map[string]Millis) {
 		if arrives {
 			s := &samples[next]
 			next++
-			line = append(line, &idealJob{s, (s.Hold + warmTimes[s.Tool]).seconds()})
+			line = append(line, &idealJob{s, (s.Hold + warmTimes[s.kind()]).seconds()})
 			slices.SortStableFunc(line, func(a, b *idealJob) int { return cmp.Compare(a.rank(), b.rank()) })
 		}
 	}

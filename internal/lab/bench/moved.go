@@ -16,11 +16,9 @@ const (
 func (r *run) moves(ctx context.Context) (phases []string, err error) {
 	inside, outside := true, true
 	for _, s := range r.actors {
-		a, err := r.routerOf(s, 0).Actor(ctx, s.id)
-		if err != nil {
-			return nil, fmt.Errorf("find the group of %s: %w", s.id, err)
+		if err := r.learnGroup(ctx, s); err != nil {
+			return nil, err
 		}
-		s.group = a.Group
 		inside = inside && len(s.group) > 1
 		outside = outside && len(s.group) > 0 && len(s.group) < len(r.nodes)
 	}
@@ -34,6 +32,15 @@ func (r *run) moves(ctx context.Context) (phases []string, err error) {
 		phases = []string{"moved"}
 	}
 	return phases, nil
+}
+
+func (r *run) learnGroup(ctx context.Context, s *benchActor) error {
+	a, err := r.routerOf(s, 0).Actor(ctx, s.id)
+	if err != nil {
+		return fmt.Errorf("find the group of %s: %w", s.id, err)
+	}
+	s.group = a.Group
+	return nil
 }
 
 // destination returns the first node after the actor's last that suits the phase. That is the last node itself if no other suits.

@@ -19,22 +19,22 @@ type Stretch struct {
 // play sends each request when it is due, whatever became of those before it.
 // It returns a phase for each stretch. Requests that are due before 0 are in none.
 func (r *run) play(ctx context.Context, arrivals []workload.Arrival, f *fault, stretches ...Stretch) ([]Phase, error) {
-	return r.playWith(ctx, r.workSender(func(time.Time) *fault { return f }), arrivals, stretches...)
+	return r.playWith(ctx, r.workSender(f), arrivals, stretches...)
 }
 
 // sender makes the request of one arrival, which is due now.
 type sender func(ctx context.Context, s *benchActor, due time.Time, a workload.Arrival) Sample
 
-// workSender returns a sender of the model's requests. faultAt returns the fault that names a request's group, or nil.
-func (r *run) workSender(faultAt func(due time.Time) *fault) sender {
+// workSender returns a sender of the model's requests. f, unless it is nil, names each request's group.
+func (r *run) workSender(f *fault) sender {
 	return func(ctx context.Context, s *benchActor, due time.Time, a workload.Arrival) Sample {
 		s.mu.Lock()
 		lastNode := s.node
 		s.mu.Unlock()
 		sample := r.work(ctx, s, due, a.Hold)
 		sample.Group = a.Group
-		if f := faultAt(due); f != nil {
-			sample.Group = f.group(due, lastNode)
+		if f != nil {
+			sample.Group = f.group(due, lastNode, "")
 		}
 		return sample
 	}

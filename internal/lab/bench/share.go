@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -30,10 +31,25 @@ type SharedCrowd struct {
 	// ActorScale multiplies what an actor of "packed" holds, and TemplateScale what its template holds.
 	ActorScale    float64 `json:"actor_scale"`
 	TemplateScale float64 `json:"template_scale"`
+	// RealSize gives the crowd the actors of "full" instead, with data that compresses, and no warm template. One in nodeEvery is Node.js.
+	RealSize bool `json:"real_size,omitempty"`
 }
 
+const (
+	nodeEvery = 3
+	// nodeSuffix ends the name of the Node.js actors' template.
+	nodeSuffix = "-node"
+)
+
 // Shape returns what each actor has of its own.
-func (c SharedCrowd) Shape() model.Shape { return model.Small.Scaled(c.ActorScale) }
+func (c SharedCrowd) Shape() model.Shape {
+	if !c.RealSize {
+		return model.Small.Scaled(c.ActorScale)
+	}
+	s := model.Full.Scaled(c.ActorScale)
+	s.Compressible = true
+	return s
+}
 
 func (c SharedCrowd) template() model.Shape { return model.Full.Scaled(c.TemplateScale) }
 
@@ -45,6 +61,8 @@ type ShareConfig struct {
 	// Routers are those of all the nodes. Only the first UsableRouters get requests.
 	Routers       []*client.Client
 	UsableRouters int
+	// AtOnce is how many actors all the clients together fill or audit at a time.
+	AtOnce int
 	// File keeps the actors' models from one process to the next.
 	File     string
 	Progress io.Writer
@@ -72,6 +90,7 @@ type savedActor struct {
 	Model     model.Saved
 	Rollbacks uint64
 	Node      string
+	Group     []string
 }
 
 // Tally counts the checks that one Share has made.
@@ -99,11 +118,15 @@ func OpenShare(cfg ShareConfig) (*Share, error) {
 	}}
 	for n := cfg.Client; n < cfg.Active+cfg.Cold; n += cfg.Clients {
 		s := &benchActor{id: fmt.Sprint(cfg.Name, "-", n), router: n}
+		if cfg.RealSize && n%nodeEvery == nodeEvery-1 {
+			s.suffix = nodeSuffix
+		}
 		was, filled := saved[s.id]
 		if filled {
 			s.model = model.Restore(was.Model, newRand())
 			s.rollbacks = was.Rollbacks
 			s.node = was.Node
+			s.group = was.Group
 		}
 		sh.actors = append(sh.actors, s)
 		sh.states[s] = &was.State
@@ -145,7 +168,7 @@ func (sh *Share) save() error {
 	saved := map[string]savedActor{}
 	for s, state := range sh.states {
 		if s.model != nil {
-			saved[s.id] = savedActor{State: *state, Model: s.model.Save(), Rollbacks: s.rollbacks, Node: s.node}
+			saved[s.id] = savedActor{State: *state, Model: s.model.Save(), Rollbacks: s.rollbacks, Node: s.node, Group: s.group}
 		}
 	}
 	f, err := os.Create(sh.cfg.File + ".new")
@@ -174,6 +197,16 @@ func (sh *Share) change(ctx context.Context, send func() error) error {
 // CreateTemplate makes the crowd's template from the tar at rootfs. Only one client may call it.
 func (sh *Share) CreateTemplate(ctx context.Context, rootfs string) error {
 	sh.rootfs = rootfs
+	if sh.cfg.RealSize {
+		// The other clients wait for the template that has the crowd's name, so that one comes last.
+		spec, script := guest(sh.cfg.Shape().InNode())
+		if _, err := sh.routers[0].Template(ctx, sh.name+nodeSuffix); err != nil {
+			if err := sh.uploadTemplateAs(ctx, sh.name+nodeSuffix, spec, script); err != nil {
+				return err
+			}
+		}
+		return sh.createTemplate(ctx, sh.cfg.Shape(), nil)
+	}
 	base := sh.cfg.template()
 	return sh.createTemplate(ctx, base, &model.New(base, sh.rand).Layout)
 }
@@ -209,9 +242,18 @@ func (sh *Share) fillAnew(ctx context.Context, s *benchActor) error {
 	if ignoreNotFound(err) != nil {
 		return fmt.Errorf("delete %s: %w", s.id, err)
 	}
-	s.model = model.New(sh.cfg.Shape(), newRand())
+	shape := sh.cfg.Shape()
+	if s.suffix == nodeSuffix {
+		shape = shape.InNode()
+	}
+	s.model = model.New(shape, newRand())
 	s.rollbacks = 0
 	err = sh.fill(ctx, s)
+	if err == nil && sh.cfg.RealSize {
+		// Otherwise most wakes of a short run would be first wakes, and the nodes would begin with whole actors in RAM.
+		err = cmp.Or(sh.makeCold(ctx, s), sh.learnGroup(ctx, s))
+		sh.states[s].Cold = err == nil
+	}
 	sh.checkAnswersOf(s)
 	if err != nil {
 		s.model = nil
@@ -235,6 +277,9 @@ func (sh *Share) Audit(ctx context.Context) error {
 	left := slices.DeleteFunc(slices.Clone(sh.actors), func(s *benchActor) bool { return sh.states[s].Audited })
 	err := sh.tryEach(ctx, "comparing every byte", left, func(ctx context.Context, s *benchActor) error {
 		err := sh.preload(ctx, s)
+		if err == nil && sh.cfg.RealSize { // An actor that has read all of its data would crowd out the next.
+			err = sh.pause(ctx, s, client.DropAll)
+		}
 		*sh.states[s] = actorState{Audited: err == nil}
 		return err
 	})
@@ -245,15 +290,15 @@ const (
 	// tries is how many routers tryEach goes through before it gives an actor up.
 	tries = 3
 	// tryTimeout keeps an actor that is stuck from taking up a whole step.
-	tryTimeout = 2 * time.Minute
+	tryTimeout = 4 * time.Minute
 )
 
-// tryEach does something to each actor, to as many at once as this client's part of the workers.
+// tryEach does something to each actor, to this client's part of AtOnce at a time.
 // Among tens of thousands some attempts fail, so one failure does not stop the others.
 func (sh *Share) tryEach(ctx context.Context, what string, actors []*benchActor, do func(context.Context, *benchActor) error) error {
 	sh.progress.begin(what, len(actors))
 	failures := make(chan error, len(actors))
-	stopped := each(ctx, actors, max(1, sh.workers/sh.cfg.Clients), func(ctx context.Context, s *benchActor) error {
+	stopped := each(ctx, actors, max(1, sh.cfg.AtOnce/sh.cfg.Clients), func(ctx context.Context, s *benchActor) error {
 		var err error
 		for range tries {
 			limited, cancel := context.WithTimeout(ctx, tryTimeout)

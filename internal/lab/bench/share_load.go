@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/internal/lab/workload"
 )
 
@@ -26,10 +27,15 @@ type Load struct {
 // Part is a stretch of a Load, and what happens in it.
 type Part struct {
 	Stretch
-	// Storm is set if the cold actors wake. Node, unless empty, is a node that the caller takes away.
-	Storm bool   `json:"storm,omitempty"`
-	Node  string `json:"node,omitempty"`
-	// Either of those begins After the part does, and lasts For so long.
+	// Thrash, unless zero, replaces the active actors' traffic by that of "thrash", at this share of what the workers could serve.
+	Thrash float64 `json:"thrash,omitempty"`
+	// Storm is set if the cold actors wake, and Fault if the caller takes a machine away.
+	Storm bool `json:"storm,omitempty"`
+	Fault bool `json:"fault,omitempty"`
+	// Node names that machine, and Router is the URL of its router. Only Merge needs them, so they may be set afterwards.
+	Node   string `json:"node,omitempty"`
+	Router string `json:"router,omitempty"`
+	// A storm or a fault begins After the part does, and lasts For so long.
 	After time.Duration `json:"after,omitempty"`
 	For   time.Duration `json:"for,omitempty"`
 }
@@ -59,13 +65,21 @@ func (l Load) partAt(t time.Time) int {
 	return -1
 }
 
+// partOf returns the part in which an arrival is due. That is the zero Part in the lead-in.
+func (l Load) partOf(a workload.Arrival) Part {
+	if i := l.partAt(l.Start.Add(a.At)); i >= 0 {
+		return l.Parts[i]
+	}
+	return Part{}
+}
+
 // faultAt returns the fault of the part that t is in, or nil.
 func (l Load) faultAt(t time.Time) *fault {
 	i := l.partAt(t)
-	if i < 0 || l.Parts[i].Node == "" {
+	if i < 0 || !l.Parts[i].Fault {
 		return nil
 	}
-	return &fault{node: l.Parts[i].Node, start: l.EventOf(i), length: l.Parts[i].For}
+	return &fault{node: l.Parts[i].Node, router: l.Parts[i].Router, start: l.EventOf(i), length: l.Parts[i].For}
 }
 
 func (l Load) stretches() (all []Stretch) {
@@ -75,6 +89,12 @@ func (l Load) stretches() (all []Stretch) {
 	return all
 }
 
+// In a thrash, each worker has thrashPerWorker actors, and a request rewrites one part in thrashRewrite of its actor's memory.
+const (
+	thrashPerWorker = 30
+	thrashRewrite   = 4
+)
+
 // draw returns the arrivals of the whole crowd. They follow from the load's start, so all clients draw the same ones.
 func (l Load) draw(c SharedCrowd) []workload.Arrival {
 	r := rand.New(rand.NewPCG(uint64(l.Start.UnixNano()), 0))
@@ -82,11 +102,20 @@ func (l Load) draw(c SharedCrowd) []workload.Arrival {
 	for i := range arrivals {
 		a := &arrivals[i]
 		a.At -= l.LeadIn
-		if part := l.partAt(l.Start.Add(a.At)); part >= 0 && l.Parts[part].Storm {
-			a.Group = "bystanders"
+		if l.partOf(*a).Storm {
+			a.Group = stormBystanders
 		}
 	}
+	arrivals = slices.DeleteFunc(arrivals, func(a workload.Arrival) bool { return l.partOf(a).Thrash > 0 })
+	turn := 0 // The steps of a thrash go on round the actors, each from where the last one ended.
 	for i, p := range l.Parts {
+		if p.Thrash > 0 {
+			actors := min(thrashPerWorker*c.Workers, c.Active+c.Cold)
+			for _, a := range workload.Rounds(actors, c.Workers, workload.Step{Load: p.Thrash, Length: p.Length}) {
+				arrivals = append(arrivals, workload.Arrival{At: l.StartOf(i).Sub(l.Start) + a.At, Hold: a.Hold, Actor: turn % actors})
+				turn++
+			}
+		}
 		if p.Storm {
 			arrivals = append(arrivals, workload.Storm(r, c.Active, c.Cold, l.EventOf(i).Sub(l.Start), p.For)...)
 		}
@@ -132,7 +161,7 @@ func (sh *Share) Play(ctx context.Context, l Load) (played *Played, err error) {
 	err = sh.change(ctx, func() error {
 		sh.progress.begin("load", len(arrivals))
 		unread := usage{counters: make([]map[string]float64, len(sh.routers))}
-		samples, marks := sh.sendAll(ctx, sh.workSender(l.faultAt), arrivals, l.Start, l.stretches(), unread)
+		samples, marks := sh.sendAll(ctx, sh.sender(l), arrivals, l.Start, l.stretches(), unread)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -145,10 +174,51 @@ func (sh *Share) Play(ctx context.Context, l Load) (played *Played, err error) {
 	return played, err
 }
 
+// sender returns the sender of a load's requests.
+func (sh *Share) sender(l Load) sender {
+	shape := sh.cfg.Shape()
+	return func(ctx context.Context, s *benchActor, due time.Time, a workload.Arrival) Sample {
+		rewrite := shape.Rewrite
+		if l.partOf(a).Thrash > 0 {
+			rewrite = shape.Memory / thrashRewrite
+		}
+		s.mu.Lock()
+		lastNode := s.node
+		req := s.model.NextRewriting(rewrite)
+		s.mu.Unlock()
+		req.Hold = a.Hold
+		router := sh.routerOf(s, 0).URL
+		sample := sh.sendWork(ctx, s, req, due)
+		sample.Group = a.Group
+		sample.LastNode = lastNode
+		sample.Router = router
+		if sh.cfg.RealSize {
+			sample.Near = slices.Contains(s.group, sample.Node)
+			sample.Guest = guestKind(s, req)
+		}
+		return sample
+	}
+}
+
+func guestKind(s *benchActor, req model.Request) string {
+	switch {
+	case req.Collect:
+		return "Node.js, collecting"
+	case s.suffix == nodeSuffix:
+		return "Node.js"
+	}
+	return "Python"
+}
+
 // NewReport returns a report that describes the crowd, and has no phases yet.
 func (c SharedCrowd) NewReport(workload string) *Report {
 	r := &Report{Workers: c.Workers, Actors: c.Active + c.Cold}
-	r.describeCrowd(workload, c.Shape(), c.template())
+	if c.RealSize {
+		r.describe(workload, c.Shape())
+		r.Shape += fmt.Sprintf(" But one in %d is Node.js, as in `full --node`, and all data compresses about 3.8 to 1.", nodeEvery)
+	} else {
+		r.describeCrowd(workload, c.Shape(), c.template())
+	}
 	return r
 }
 
@@ -160,6 +230,12 @@ func (c SharedCrowd) Merge(l Load, clients []*Played) []Phase {
 		samples = append(samples, played.Samples...)
 	}
 	slices.SortStableFunc(samples, func(a, b Sample) int { return cmp.Compare(a.At, b.At) })
+	for i, s := range samples {
+		due := l.Start.Add(seconds(s.At))
+		if f := l.faultAt(due); f != nil {
+			samples[i].Group = f.group(due, s.LastNode, s.Router)
+		}
+	}
 
 	// The counters are made to look like those of one router, which has counted for all.
 	marks := []usage{{counters: []map[string]float64{{}}}}
@@ -173,5 +249,9 @@ func (c SharedCrowd) Merge(l Load, clients []*Played) []Phase {
 		marks = append(marks, usage{counters: []map[string]float64{total}})
 	}
 	r := &run{target: &target{workers: c.Workers}}
+	if c.RealSize { // The floor takes its guests' times from the requests that found their actors running.
+		r.warmTimes = medianWork(slices.DeleteFunc(slices.Clone(samples), func(s Sample) bool { return s.From != "running" }))
+		setFloors(samples, c.Workers, r.warmTimes)
+	}
 	return r.sumUp(l.Start, l.stretches(), samples, marks)
 }

@@ -142,3 +142,36 @@ func TestAFillIsNotKeptAfterARollback(t *testing.T) {
 		}
 	}
 }
+
+func TestAThrashReplacesTheTrafficAndGoesOnRoundTheActors(t *testing.T) {
+	t.Parallel()
+	load := Load{Start: time.Unix(1e9, 0), Rate: 10, Parts: []Part{
+		{Stretch: Stretch{"light", 10 * time.Second}, Thrash: 0.5},
+		{Stretch: Stretch{"heavy", 10 * time.Second}, Thrash: 2},
+	}}
+	arrivals := load.draw(threeClients)
+	if len(arrivals) != 80+320 { // Eight workers serve 16 a second.
+		t.Errorf("there are %d arrivals", len(arrivals))
+	}
+	for i, a := range arrivals {
+		if a.Actor != i%240 {
+			t.Fatalf("arrival %d is for actor %d", i, a.Actor)
+		}
+	}
+}
+
+func TestAFaultsBystandersUsedNeitherItsNodeNorItsRouter(t *testing.T) {
+	t.Parallel()
+	load := Load{Start: time.Unix(1e9, 0), Parts: []Part{
+		{Stretch: Stretch{"stall", time.Minute}, Fault: true, Node: "n1", Router: "r1", After: 10 * time.Second, For: 20 * time.Second},
+	}}
+	played := &Played{Counters: make([]map[string]float64, 1), Samples: []Sample{
+		{At: 5, LastNode: "n2", Router: "r2", Latency: 1},
+		{At: 11, LastNode: "n1", Router: "r2", Latency: 2},
+		{At: 12, LastNode: "n2", Router: "r1", Latency: 3},
+		{At: 13, LastNode: "n2", Router: "r2", Latency: 4},
+	}}
+	if got := threeClients.Merge(load, []*Played{played})[0].Bystanders().Rows[0]; got.Requests != 1 || got.Latency.Max != 4 {
+		t.Errorf("the bystanders are %+v", got)
+	}
+}

@@ -36,7 +36,7 @@ func (t stormTime) addTo(arrivals []workload.Arrival, random *rand.Rand, active,
 	for i, a := range arrivals {
 		arrivals[i].Group = "before and after"
 		if t.start <= a.At && a.At < t.start+t.length {
-			arrivals[i].Group = "bystanders"
+			arrivals[i].Group = stormBystanders
 		}
 	}
 	return workload.Sort(append(arrivals, workload.Storm(random, active, cold, t.start, t.length)...))

@@ -33,8 +33,8 @@ func newWorkerTime(p Phase, samples []Sample, from float64, workers int, warmTim
 	for _, s := range samples {
 		if answered(s) {
 			w.Hold += s.Hold / answers
-			w.Work += warmTimes[s.Tool] / answers
-			w.Faults += (s.Timing["actor"] - s.Stalled - warmTimes[s.Tool]) / answers
+			w.Work += warmTimes[s.kind()] / answers
+			w.Faults += (s.Timing["actor"] - s.Stalled - warmTimes[s.kind()]) / answers
 			w.Restore += (s.Timing["lease"] + s.Timing["restore"]) / answers
 			w.Stalled += s.Stalled / answers
 		}

@@ -28,7 +28,7 @@ func (m *Machine) recordHistory(ctx context.Context, load bench.Load) (*checker.
 		Lease: lease, CheckpointEvery: checkpointEvery, Log: slog.New(slog.DiscardHandler),
 	}
 	target := verify.Target{Token: m.token, Witness: m.addr(m.cfg.Place, witnessPort), Skew: skew}
-	hasFault := slices.ContainsFunc(load.Parts, func(p bench.Part) bool { return p.Node != "" })
+	hasFault := slices.ContainsFunc(load.Parts, func(p bench.Part) bool { return p.Fault })
 	first := m.plan.firstServer()
 	if hasFault {
 		first = max(first, m.plan.Machines()-judgedServers)
@@ -58,17 +58,27 @@ func (m *Machine) recordHistory(ctx context.Context, load bench.Load) (*checker.
 // canaryNotice is how long before a fault the canary is put to work. It works for half a minute.
 const canaryNotice = 10 * time.Second
 
+// canaryNode returns the node that a part's fault will strike. If that is a fault of the registry, any node will do.
+func (m *Machine) canaryNode(ctx context.Context, part bench.Part) string {
+	for place := m.plan.firstServer(); place < m.plan.Machines(); place++ {
+		if m.isTarget(ctx, part, place) {
+			return nameOf(place)
+		}
+	}
+	return nameOf(m.plan.stalled())
+}
+
 // aimCanary sees to it that each fault strikes unsaved work, for which a client is waiting. It returns when the load ends.
 func (m *Machine) aimCanary(ctx context.Context, load bench.Load, session *verify.Session) error {
 	canary := session.Canary
 	for i, part := range load.Parts {
-		if part.Node == "" {
+		if !part.Fault {
 			continue
 		}
 		if err := sleepUntil(ctx, load.EventOf(i).Add(-canaryNotice)); err != nil {
 			return err
 		}
-		if _, err := canary.Work(ctx, part.Node); err != nil {
+		if _, err := canary.Work(ctx, m.canaryNode(ctx, part)); err != nil {
 			return err
 		}
 		if err := sleepUntil(ctx, load.EventOf(i).Add(skew)); err != nil {

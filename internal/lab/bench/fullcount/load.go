@@ -4,22 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 
-	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/lab/bench"
-	"github.com/torpor-dev/torpor/internal/lab/checker"
 )
 
 // afterLoad is what a step must have left when its load ends. A request is retried for a minute, and may then hold its worker for 30 s.
 const afterLoad = 100 * time.Second
 
 // Load plays the load that Plan.Schedule makes of its arguments. The clients send it, every machine notes
-// how busy it is, and the two that the faults strike do those to themselves.
+// how busy it is, and those that the faults strike do those to themselves.
 func (m *Machine) Load(ctx context.Context, at time.Time, times float64, phases []string) error {
 	load, err := m.plan.Schedule(at, times, phases)
 	if err != nil {
@@ -31,11 +30,20 @@ func (m *Machine) Load(ctx context.Context, at time.Time, times float64, phases 
 	if need := time.Until(load.End()) + afterLoad; need > m.cfg.Limit {
 		return fmt.Errorf("this load may take %v: play fewer phases at a time, or raise the limit of %v", need.Round(time.Second), m.cfg.Limit)
 	}
+	if m.room() > 1 {
+		return errors.New("the nodes have more workers and RAM than the plan gives them: run setup without --roomy")
+	}
 	return m.step(ctx, "load", func(ctx context.Context, r *record) (summary string, err error) {
 		r.Load = &load
 		var watching sync.WaitGroup
 		var watchErr error
 		watching.Go(func() { watchErr = m.watch(ctx, r) })
+		if m.plan.RealSize {
+			watching.Go(func() { m.keepStoreOutOfRAM(ctx, load.End()) })
+		}
+		if m.cfg.Place == m.plan.firstClient() {
+			watching.Go(func() { r.Faults = m.observePowerLosses(ctx, load) })
+		}
 		if m.role == roleClient {
 			summary, err = m.send(ctx, r)
 		} else {
@@ -72,45 +80,17 @@ func (m *Machine) send(ctx context.Context, r *record) (summary string, err erro
 	return summary + " ", errors.Join(err, judgeErr)
 }
 
-// sufferFaults does to this machine's processes what the load has planned for them.
-func (m *Machine) sufferFaults(ctx context.Context, r *record) error {
-	for i, part := range r.Load.Parts {
-		if part.Node != nameOf(m.cfg.Place) {
-			continue
-		}
-		if err := sleepUntil(ctx, r.Load.EventOf(i)); err != nil {
-			return err
-		}
-		f := checker.Fault{Kind: "freeze", Target: part.Node, Node: true, Routers: []string{m.routerURL(m.cfg.Place)}}
-		undo := m.thaw
-		if part.Name == phaseLoss {
-			// A loss begins as a stall too. Other nodes would see a killed process at once, and a lost machine only falls silent.
-			f.Kind = checker.FaultKill
-			undo = m.kill
-		}
-		f.Start = time.Since(r.Load.Start)
-		if err := m.signal(syscall.SIGSTOP); err != nil {
-			_ = m.signal(syscall.SIGCONT) // One of them does not run, so this fails too.
-			return fmt.Errorf("%s: %w", part.Name, err)
-		}
-		m.say("%s: the node and the store server are stopped for %v", part.Name, part.For)
-		err := errors.Join(sleepUntil(ctx, r.Load.EventOf(i).Add(part.For)), undo(ctx))
-		f.End = time.Since(r.Load.Start)
-		r.Faults = append(r.Faults, f)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
+// evictEvery is how long a pack may stay in a page cache. A real store is some tens of times as large as its machines' RAM.
+const evictEvery = 5 * time.Second
 
-// thaw ends a stall, even if ctx has ended, and returns once the node serves.
-func (m *Machine) thaw(ctx context.Context) error {
-	if err := m.signal(syscall.SIGCONT); err != nil {
-		return err
+// keepStoreOutOfRAM evicts the files of this machine's store server from the page cache, again and again.
+func (m *Machine) keepStoreOutOfRAM(ctx context.Context, until time.Time) {
+	for m.plan.hasStore(m.cfg.Place) && time.Now().Before(until) {
+		bench.EvictFolder(filepath.Join(m.dir, localcluster.RoleStore))
+		if sleepUntil(ctx, time.Now().Add(evictEvery)) != nil {
+			return
+		}
 	}
-	router := client.New(m.routerURL(m.cfg.Place), m.token)
-	return m.keepTrying(ctx, "the node to serve again", func() error { return router.Healthy(ctx) })
 }
 
 // processorUse has the shares of a machine's processor time in one part of a load. It includes the kernel's, and any other program's.

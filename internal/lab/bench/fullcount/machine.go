@@ -180,7 +180,7 @@ func (m *Machine) withShare(r *record, do func(*bench.Share) error) (summary str
 	}
 	cfg := bench.ShareConfig{
 		SharedCrowd: m.plan.SharedCrowd, Client: m.cfg.Place - m.plan.firstClient(),
-		UsableRouters: m.usableRouters(), File: filepath.Join(m.dir, "actors"), Progress: m.cfg.Progress,
+		UsableRouters: m.usableRouters(), AtOnce: m.workers(), File: filepath.Join(m.dir, "actors"), Progress: m.cfg.Progress,
 	}
 	for place := m.plan.firstServer(); place < m.plan.Machines(); place++ {
 		cfg.Routers = append(cfg.Routers, client.New(m.routerURL(place), m.token))

@@ -38,6 +38,9 @@ type Plan struct {
 
 	// Servers is how many machines run a node and a store server. They have equal parts of the workers.
 	Servers int `json:"servers"`
+	// Stores is how many more machines run only a store server. They make two zones, and the servers a third.
+	// So each actor has one copy beside a worker, although most disks are not.
+	Stores int `json:"stores,omitempty"`
 	// Cores and Disk are what each machine is to have. NodeMemory and NodeCache are each node's flags.
 	Cores      int   `json:"cores"`
 	Disk       int64 `json:"disk_bytes"`
@@ -67,6 +70,7 @@ const (
 const (
 	roleRegistry = "registry"
 	roleClient   = "client"
+	roleStore    = "store"
 	roleServer   = "server"
 )
 
@@ -74,7 +78,8 @@ const (
 func (p Plan) Machines() int { return p.firstServer() + p.Servers }
 
 func (p Plan) firstClient() int { return registryMembers }
-func (p Plan) firstServer() int { return registryMembers + p.Clients }
+func (p Plan) firstStore() int  { return registryMembers + p.Clients }
+func (p Plan) firstServer() int { return p.firstStore() + p.Stores }
 
 // stalled and lost return the places of the two servers that the faults strike.
 func (p Plan) stalled() int { return p.Machines() - 2 }
@@ -84,15 +89,28 @@ func (p Plan) roleOf(place int) string {
 	switch {
 	case place < p.firstClient():
 		return roleRegistry
-	case place < p.firstServer():
+	case place < p.firstStore():
 		return roleClient
+	case place < p.firstServer():
+		return roleStore
 	}
 	return roleServer
 }
 
 // hasStore reports whether a machine runs a store server. If the servers are too few, a registry member's machine makes up the number.
 func (p Plan) hasStore(place int) bool {
-	return p.roleOf(place) == roleServer || place < minStores-p.Servers
+	return place >= p.firstStore() || place < minStores-p.Servers-p.Stores
+}
+
+// zoneOf returns the zone of a machine's store server, or "" if the run has no zones.
+func (p Plan) zoneOf(place int) string {
+	switch {
+	case p.Stores == 0:
+		return ""
+	case p.roleOf(place) == roleServer:
+		return "servers"
+	}
+	return fmt.Sprint("stores-", place%2)
 }
 
 // nameOf returns the name of a machine, and of each of its processes.
@@ -107,11 +125,13 @@ func (p Plan) check() error {
 		return errors.New("the name must be a small letter, and then up to 19 small letters, digits and hyphens")
 	case p.Servers < minServers || p.Clients < 1:
 		return fmt.Errorf("a run needs %d servers or more, and a client", minServers)
+	case p.Stores < 0 || p.Stores%2 != 0:
+		return errors.New("the stores must be an even number, for their two zones")
 	case p.Workers < p.Servers || p.Workers%p.Servers != 0:
 		return errors.New("the workers must be a multiple of the servers")
 	case p.Active < p.Clients || p.Cold < 0 || p.Registered < p.Active+p.Cold:
 		return errors.New("each client needs an active actor, and the registered actors must include the active and the cold ones")
-	case p.Rate <= 0 || p.Wakes <= 0 || p.ActorScale <= 0 || p.TemplateScale <= 0:
+	case p.Rate <= 0 || p.Wakes <= 0 || p.ActorScale <= 0 || p.TemplateScale <= 0 && !p.RealSize:
 		return errors.New("the rate, the wakes and the scales must be above zero")
 	case p.JudgedActors < 4 || p.JudgedRate <= 0:
 		return errors.New("the judged actors must be 4 or more, and their rate above zero")

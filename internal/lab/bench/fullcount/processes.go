@@ -39,15 +39,15 @@ func (m *Machine) processes() (all []localcluster.Process) {
 		add(localcluster.RoleRegistry, registryPort, "--members", strings.Join(members, ","))
 	}
 	if m.plan.hasStore(place) {
-		add(localcluster.RoleStore, storePort)
+		add(localcluster.RoleStore, storePort, "--zone", m.plan.zoneOf(place))
 	}
 	if m.role == roleServer {
 		add(localcluster.RoleNode, apiPort, "--listen", m.addr(place, apiPort),
 			"--tls-ends-elsewhere",            // The secret is made for this run, on machines that are taken to share a private network.
 			"--deny-egress", "0.0.0.0/0,::/0", // Only the judged actors call out, and they are given the witness's address outright.
 			"--lease", lease.String(), "--checkpoint-every", checkpointEvery.String(),
-			"--workers", fmt.Sprint(m.plan.Workers/m.plan.Servers),
-			"--node-memory", fmt.Sprint(m.plan.NodeMemory), "--node-cache", fmt.Sprint(m.plan.NodeCache))
+			"--workers", fmt.Sprint(m.workers()/m.plan.Servers),
+			"--node-memory", fmt.Sprint(m.plan.NodeMemory*int64(m.room())), "--node-cache", fmt.Sprint(m.plan.NodeCache))
 	}
 	return all
 }

@@ -40,7 +40,7 @@ type record struct {
 	History *checker.History `json:"history,omitempty"`
 	// Use has an entry for each of the load's parts.
 	Use []processorUse `json:"use,omitempty"`
-	// Faults are those that the machine did to itself. Their spans count from the load's start.
+	// Faults are those that the machine did to itself, or that the first client saw the operator do. Their spans count from the load's start.
 	Faults []checker.Fault `json:"faults,omitempty"`
 }
 

@@ -43,9 +43,12 @@ func merge(records []*record) *Result {
 	res.Report.Started = records[0].Began.UTC().Truncate(time.Second)
 	res.Report.Nodes = plan.Servers
 	res.Report.Cores = res.serverCores()
-	if plan.isFull() {
+	switch {
+	case plan.isFull():
 		res.note("This is the full count: %s", plan.counts())
-	} else {
+	case plan.isHundredth():
+		res.note("This is a hundredth of the full count, at the real size: %s", plan.counts())
+	default:
 		res.note("This is a rehearsal, and not the full count: %s", plan.counts())
 	}
 	use := bench.Table{Title: "The machines' processors"}
@@ -100,7 +103,7 @@ func (res *Result) loads() (loads [][]*record) {
 
 // addLoad adds the nth load's phases and its verdicts. A load that lacks a client was lighter than it says, and gets no figures.
 func (res *Result) addLoad(n int, records []*record, use *bench.Table) {
-	load := *records[0].Load
+	load := withTargets(records)
 	byClient := map[int]*bench.Played{}
 	for _, r := range records {
 		if r.Played != nil {
@@ -108,7 +111,7 @@ func (res *Result) addLoad(n int, records []*record, use *bench.Table) {
 		}
 	}
 	var played []*bench.Played
-	for place := res.plan.firstClient(); place < res.plan.firstServer(); place++ {
+	for place := res.plan.firstClient(); place < res.plan.firstStore(); place++ {
 		if byClient[place] == nil {
 			res.fail("load %d, of %s, is left out: the client at place %d did not play all of it", n, load.Start.Format(time.TimeOnly), place)
 			return
@@ -119,11 +122,56 @@ func (res *Result) addLoad(n int, records []*record, use *bench.Table) {
 		phase.Name = fmt.Sprint(n, " ", phase.Name)
 		res.Report.Phases = append(res.Report.Phases, phase)
 		res.addUse(use, phase.Name, i, records)
-		if load.Parts[i].Name == phaseSteady {
+		switch part := load.Parts[i]; {
+		case part.Name == phaseSteady:
 			res.judgeSpeed(phase)
+		case part.Storm || part.Fault:
+			res.judgeBystanders(phase.Bystanders())
 		}
 	}
 	res.judgeHistory(n, load, records)
+}
+
+// withTargets returns the load of some records, in which each fault names the machine that it did strike.
+func withTargets(records []*record) bench.Load {
+	load := *records[0].Load
+	load.Parts = slices.Clone(load.Parts)
+	for i := range load.Parts {
+		if f, found := faultIn(records, load, i); found {
+			load.Parts[i].Node = f.Target
+			load.Parts[i].Router = cmp.Or(f.Routers...)
+		}
+	}
+	return load
+}
+
+// faultIn returns the fault that began in the ith part of a load.
+func faultIn(records []*record, load bench.Load, i int) (checker.Fault, bool) {
+	for _, r := range records {
+		for _, f := range r.Faults {
+			if began := load.Start.Add(f.Start); !began.Before(load.StartOf(i)) && began.Before(load.StartOf(i+1)) {
+				return f, true
+			}
+		}
+	}
+	return checker.Fault{}, false
+}
+
+// judgeBystanders holds the bystanders of a storm or a fault to the target. They may be too few for a p99, which is then their worst.
+func (res *Result) judgeBystanders(phase bench.Phase) {
+	if phase.Rows[0].Requests == 0 {
+		res.note("Phase %s had no bystanders.", phase.Name)
+		return
+	}
+	verdict := "within"
+	var rows []string
+	for _, row := range phase.Rows {
+		rows = append(rows, fmt.Sprintf("%v ms for %s (%d requests)", row.Latency.P99, row.Name, row.Requests))
+		if row.Latency.P99 >= bench.TargetP99 {
+			verdict = "OVER"
+		}
+	}
+	res.note("The bystanders of phase %s had a p99 of %s, which is %s the target.", phase.Name, strings.Join(rows, " and "), verdict)
 }
 
 // judgeSpeed holds a steady phase to the target. It is not met unless some actor woke from the store.
@@ -148,7 +196,7 @@ func (res *Result) judgeSpeed(phase bench.Phase) {
 		verdict = "MISSED"
 	case !hasRemote || phase.Wakes() < res.plan.Wakes:
 		verdict = "NOT SHOWN, for too few wakes"
-	case phase.Seconds < fullLengths[phaseSteady].Seconds():
+	case phase.Seconds < res.plan.fullLength(phaseSteady).Seconds():
 		verdict = "NOT SHOWN, for too short a time"
 	}
 	res.note("Phase %s had %.1f wakes a second for %.0f s, or %.3f for each core. The p99 was %v ms, and %s. The target is %s.",
@@ -163,9 +211,9 @@ func (res *Result) judgeHistory(n int, load bench.Load, records []*record) {
 		history = cmp.Or(r.History, history)
 		faults = append(faults, r.Faults...)
 	}
-	for _, part := range load.Parts {
-		if part.Node != "" && !slices.ContainsFunc(faults, func(f checker.Fault) bool { return f.Target == part.Node }) {
-			res.fail("load %d is not judged: no record of %s says that its %s happened", n, part.Node, part.Name)
+	for i, part := range load.Parts {
+		if _, found := faultIn(records, load, i); part.Fault && !found {
+			res.fail("load %d is not judged: no record of %s says that its %s happened", n, cmp.Or(part.Node, "any machine"), part.Name)
 			return
 		}
 	}
@@ -189,7 +237,7 @@ func (res *Result) judgeHistory(n int, load bench.Load, records []*record) {
 
 // addUse adds a row for each role, on the use of its machines in the ith part of a load.
 func (res *Result) addUse(t *bench.Table, phase string, i int, records []*record) {
-	for _, role := range []string{roleServer, roleRegistry, roleClient} {
+	for _, role := range []string{roleServer, roleStore, roleRegistry, roleClient} {
 		var busiest *record
 		var machines int
 		var busy, stolen float64
@@ -212,7 +260,7 @@ func (res *Result) addUse(t *bench.Table, phase string, i int, records []*record
 
 // addTallies counts the checks of every step that the clients ran, and requires each to have registered and audited its share.
 func (res *Result) addTallies() {
-	for place := res.plan.firstClient(); place < res.plan.firstServer(); place++ {
+	for place := res.plan.firstClient(); place < res.plan.firstStore(); place++ {
 		registered := false
 		var last bench.Tally
 		for _, r := range res.where(func(r *record) bool { return r.Place == place }) {
@@ -245,7 +293,7 @@ func (res *Result) checkMachines() {
 	killed := false
 	died := map[int]bool{}
 	for _, r := range res.records {
-		killed = killed || slices.ContainsFunc(r.Faults, func(f checker.Fault) bool { return f.Kind == checker.FaultKill })
+		killed = killed || slices.ContainsFunc(r.Faults, func(f checker.Fault) bool { return f.Kind == checker.FaultKill && f.Target == nameOf(res.plan.lost()) })
 		expected := r.Step == "setup" || killed && r.Place == res.plan.lost() // A setup that fails has not started them all.
 		if len(r.Dead) > 0 && !expected && !died[r.Place] {
 			died[r.Place] = true

@@ -161,3 +161,24 @@ func TestARehearsalGivesTheCosts(t *testing.T) {
 		t.Error("a rehearsal that missed the target gave costs")
 	}
 }
+
+func TestAFaultWithNoPlannedTargetIsTakenFromTheRecords(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, "leader", "writer")
+	s.at("load", 1).Faults = []checker.Fault{{Span: checker.Span{Start: 10 * time.Second}, Target: "machine-1"}}
+	if err := fmt.Sprint(s.merge(t).Err); !strings.Contains(err, "no record of any machine says that its writer happened") {
+		t.Errorf("with no record of the second fault, got %s", err)
+	}
+	s.at("load", 5).Faults = []checker.Fault{{Span: checker.Span{Start: 70 * time.Second}, Target: "machine-5"}}
+	slow := &s.at("load", 3).Played.Samples[6*75]
+	slow.Latency = 5000
+	slow.From = "remote"
+	for lastNode, want := range map[string]string{"machine-5": "within", "machine-6": "OVER"} {
+		slow.LastNode = lastNode
+		notes := s.merge(t).Report.Notes
+		i := slices.IndexFunc(notes, func(note string) bool { return strings.Contains(note, "bystanders of phase 1 writer") })
+		if i < 0 || !strings.Contains(notes[i], want) {
+			t.Errorf("with a slow actor of %s, want %q in %q", lastNode, want, notes)
+		}
+	}
+}

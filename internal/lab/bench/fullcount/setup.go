@@ -18,8 +18,12 @@ import (
 
 // Setup starts those of this machine's processes that do not run. The first server founds the cluster, and the other
 // nodes start once its node serves. The clients wait for every node, and the first of them makes the template.
-func (m *Machine) Setup(ctx context.Context) error {
+// If roomy differs from the last time, the node is restarted. See roomyTimes.
+func (m *Machine) Setup(ctx context.Context, roomy bool) error {
 	return m.step(ctx, "setup", func(ctx context.Context, r *record) (string, error) {
+		if err := m.setRoomy(ctx, roomy); err != nil {
+			return "", err
+		}
 		if err := m.startProcesses(ctx); err != nil {
 			return "", err
 		}

@@ -88,7 +88,7 @@ func Size(o Order, c Costs) (Plan, error) {
 	}
 	share := float64(p.Servers) / float64(fullServers)
 	p.SharedCrowd = bench.SharedCrowd{
-		Name:          "count-" + strings.ToLower(rand.Text()[:6]),
+		Name:          newName(),
 		Active:        roundUp(share * fullActive),
 		Cold:          roundUp(share * fullCold),
 		Workers:       p.Servers * roundUp(fullWorkers/float64(fullServers)),
@@ -104,12 +104,17 @@ func Size(o Order, c Costs) (Plan, error) {
 	return p, p.check()
 }
 
+func newName() string { return "count-" + strings.ToLower(rand.Text()[:6]) }
+
 func roundUp(n float64) int { return int(math.Ceil(n)) }
 
 func bytesText(n int64) string { return humanize.IBytes(uint64(max(0, n))) }
 
 // Describe says what the plan asks for, and which machines it needs.
 func (p Plan) Describe(w io.Writer) error {
+	if p.Stores > 0 {
+		return p.describeHundredth(w)
+	}
 	cores := p.Machines() * p.Cores
 	_, err := fmt.Fprintf(w, "%s: %s\n"+
 		"It needs %d machines, each with %d cores and %s of free disk. That is %d cores, or %d core-hours for each half hour.\n"+

@@ -1,6 +1,7 @@
 package fullcount
 
 import (
+	"maps"
 	"math"
 	"os"
 	"strings"
@@ -97,5 +98,25 @@ func TestTheFullPhasesAreThoseOfTheTarget(t *testing.T) {
 		if _, err := p.Schedule(time.Unix(1e9, 0), 1, strings.Fields(bad)); err == nil {
 			t.Errorf("%q was accepted", bad)
 		}
+	}
+}
+
+func TestAHundredthHasThreeZonesThatEachHoldACopy(t *testing.T) {
+	t.Parallel()
+	p, err := Hundredth(eightCores)
+	if err != nil || !p.isHundredth() {
+		t.Fatalf("got %s, %v", p.counts(), err)
+	}
+	zones := map[string]int{}
+	for place := range p.Machines() {
+		if p.hasStore(place) {
+			zones[p.zoneOf(place)]++
+		}
+	}
+	if want := map[string]int{"servers": 16, "stores-0": 16, "stores-1": 16}; !maps.Equal(zones, want) {
+		t.Errorf("the zones are %v, want %v", zones, want)
+	}
+	if _, err := Hundredth(Order{Cores: 4, Disk: 16 << 30, Registered: FullRegistered}); err == nil {
+		t.Error("disks of 16 GiB were accepted")
 	}
 }

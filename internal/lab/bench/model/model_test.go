@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 var tiny = Shape{Memory: 100 << 10, Read: 20 << 10, Rewrite: 10 << 10, Run: 1 << 10, Files: 20, ReadFiles: 5, EditFiles: 2, FileBytes: 100}
@@ -122,5 +124,29 @@ func TestAFifthOfPlacesAreNew(t *testing.T) {
 	}
 	if n := len(slices.DeleteFunc(now, func(i int) bool { return slices.Contains(old, i) })); n < 70 || n > 77 {
 		t.Errorf("%d of 384 runs are new", n)
+	}
+}
+
+func TestARequestRewritesAsMuchAsItIsAsked(t *testing.T) {
+	m, g := newPair()
+	for _, c := range []struct{ asked, runs int }{{25, 25}, {1000, 80}, {10, 10}} {
+		req := m.NextRewriting(int64(c.asked) << 10)
+		if err := m.Check(req.ID, g.work(req)); err != nil || len(req.WriteRuns) != c.runs {
+			t.Errorf("asked for %d KiB, it rewrote %d: %v", c.asked, len(req.WriteRuns), err)
+		}
+	}
+}
+
+func TestCompressibleDataShrinksAsAWorkspacesDoes(t *testing.T) {
+	shape := Full
+	shape.Compressible = true
+	m := New(shape, rand.New(rand.NewPCG(1, 2)))
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		t.Fatal(err)
+	}
+	data := slices.Concat(m.Run(0), m.Run(1), m.File(0), m.File(1))
+	if ratio := float64(len(data)) / float64(len(encoder.EncodeAll(data, nil))); ratio < 3.6 || ratio > 4 {
+		t.Errorf("it shrinks %.2f times", ratio)
 	}
 }

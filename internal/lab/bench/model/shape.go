@@ -45,6 +45,8 @@ type Shape struct {
 	// Varied spreads the Python guest's memory over several processes. Each request then starts one of Tools,
 	// and uses none of the memory that the last one used.
 	Varied bool
+	// Compressible makes the data compress about as well as a real workspace's. Otherwise it is random.
+	Compressible bool
 
 	// The guest has Files files of FileBytes each. Each request reads ReadFiles of them, and rewrites EditFiles.
 	Files, ReadFiles, EditFiles int
@@ -71,6 +73,16 @@ func (s Shape) Scaled(by float64) Shape {
 	return s
 }
 
+// collectEvery has a Node guest collect its whole heap now and then, as a long-lived program does.
+const collectEvery = 5
+
+// InNode returns the shape for the Node guest.
+func (s Shape) InNode() Shape {
+	s.Objects = true
+	s.CollectEvery = collectEvery
+	return s
+}
+
 // Size is the bytes that the guest holds.
 func (s Shape) Size() int64 { return s.Memory + int64(s.Files*s.FileBytes) }
 
@@ -91,6 +103,8 @@ type Layout struct {
 	Helpers int `json:"helpers,omitempty"`
 	// Collect ends the fill with a full collection of the heap.
 	Collect bool `json:"collect,omitempty"`
+	// Compressible selects the contents that the function compressible makes.
+	Compressible bool `json:"compressible,omitempty"`
 }
 
 // variedHelpers stands for a language server and a dev server, beside an agent's own process.
@@ -103,6 +117,7 @@ func newLayout(s Shape) Layout {
 		l.RunBytes = l.RunBytes / 4 * 3
 	}
 	l.Collect = s.CollectEvery > 0
+	l.Compressible = s.Compressible
 	if s.Varied {
 		l.Helpers = variedHelpers
 	}

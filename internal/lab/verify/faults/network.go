@@ -33,19 +33,27 @@ func partition(kind string, sideOf func(name string) string, hooks ...string) fa
 				others = append(others, host)
 			}
 		}
-		rules := "add table ip verify\n"
-		for _, hook := range hooks {
-			side := map[string]string{"input": "saddr", "output": "daddr"}[hook]
-			rules += fmt.Sprintf("add chain ip verify %s { type filter hook %s priority 0; }\n", hook, hook)
-			rules += fmt.Sprintf("add rule ip verify %s ip %s { %s } drop\n", hook, side, strings.Join(others, ", "))
-		}
-		return nft(ctx, p, rules)
+		return nft(ctx, p, CutRules(others, hooks...))
 	}
 	undo := func(ctx context.Context, _ *Injector, p localcluster.Process) error {
-		return nft(ctx, p, "delete table ip verify\n")
+		return nft(ctx, p, HealRules)
 	}
 	return faultType{kind: kind, do: do, undo: undo}
 }
+
+// CutRules returns a script for nft that drops the packets from some addresses at the hook "input", and those to them at "output".
+func CutRules(addrs []string, hooks ...string) string {
+	rules := "add table ip verify\n"
+	for _, hook := range hooks {
+		side := map[string]string{"input": "saddr", "output": "daddr"}[hook]
+		rules += fmt.Sprintf("add chain ip verify %s { type filter hook %s priority 0; }\n", hook, hook)
+		rules += fmt.Sprintf("add rule ip verify %s ip %s { %s } drop\n", hook, side, strings.Join(addrs, ", "))
+	}
+	return rules
+}
+
+// HealRules is the script that undoes CutRules.
+const HealRules = "delete table ip verify\n"
 
 // nft changes the firewall of p's own network namespace.
 func nft(ctx context.Context, p localcluster.Process, script string) error {
