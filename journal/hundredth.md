@@ -2,6 +2,8 @@
 
 2027-01-10. Status: the benchmark is in use, and has not yet run on real machines.
 
+Real sizes and real ratios had never met. `torpor bench full-count` now also plays a hundredth of the brief, with actors of 1.4 GB.
+
     bin/torpor bench full-count size --hundredth --plan build/plan --cores 4 --disk 24GiB
     sudo unshare --net --mount journal/hundredth/rehearse.sh DIR      # every step on one machine, at a tiny size
 

@@ -290,10 +290,11 @@ func (res *Result) checkMachines() {
 		first := failed[0]
 		res.note("Steps that failed on some machine: %d. The first was %s at place %d: %s", len(failed), first.Step, first.Place, first.Error)
 	}
+	isLoss := func(f checker.Fault) bool { return f.Kind == checker.FaultKill && f.Target == nameOf(res.plan.lost()) }
 	killed := false
 	died := map[int]bool{}
 	for _, r := range res.records {
-		killed = killed || slices.ContainsFunc(r.Faults, func(f checker.Fault) bool { return f.Kind == checker.FaultKill && f.Target == nameOf(res.plan.lost()) })
+		killed = killed || slices.ContainsFunc(r.Faults, isLoss)
 		expected := r.Step == "setup" || killed && r.Place == res.plan.lost() // A setup that fails has not started them all.
 		if len(r.Dead) > 0 && !expected && !died[r.Place] {
 			died[r.Place] = true
