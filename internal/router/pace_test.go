@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,5 +66,58 @@ func TestASlowNodeKeepsTheActorsInItsRAMAndGetsNoOthers(t *testing.T) {
 	}
 	if declined == 0 {
 		t.Error("the slow node declined nothing")
+	}
+}
+
+func TestANodeWithFreeWorkersAndNoFreeCoreDeclines(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 32, func(c *node.Config) {
+		c.Memory = 1 << 40
+		c.Cores = 1
+	})
+	// The next attempt takes the limit, and the latest leaves its pace.
+	var pace, limit atomic.Int64
+	var declined atomic.Bool
+	watch := func(ctx context.Context, n peer.Node, a *peer.Attempt, emit func(peer.Event) error) error {
+		a.PaceLimit = time.Duration(limit.Swap(0))
+		err := n.Serve(ctx, a, func(e peer.Event) error {
+			if e.Stage == peer.Queued {
+				pace.Store(int64(e.Pace))
+			}
+			return emit(e)
+		})
+		if back, ok := err.(*peer.TurnedBack); ok && back.Pace > 0 {
+			declined.Store(true)
+		}
+		return err
+	}
+	g.meddle.Store(&watch)
+	learner := g.create("learner")
+	for i := range 18 {
+		g.want(g.do(0, call(learner, fmt.Sprint(i), "/")), "")
+		g.want(g.do(0, &Request{ID: learner, Kind: peer.Pause, Drop: &peer.Drop{Disk: true}, Wait: time.Minute}), "")
+	}
+	// A boot does not change what the node has learned.
+	g.want(g.do(0, call(g.create("first"), "k", "/")), "k")
+	alone := pace.Load()
+	declines := func(id actor.ID) bool {
+		limit.Store(4 * alone)
+		g.want(g.do(0, call(g.create(id), "k", "/")), "k")
+		return declined.Load()
+	}
+	if alone == 0 || declines("second") {
+		t.Fatalf("a node with idle guests and a pace of %d declined", alone)
+	}
+	for i := range 24 {
+		req := call(g.create(actor.ID(fmt.Sprint("busy-", i))), "k", "/block")
+		delivered := make(chan struct{})
+		req.OnDelivery = func() { close(delivered) }
+		done := g.start(0, req)
+		defer func() { <-done }()
+		<-delivered
+	}
+	defer close(g.proceed)
+	if !declines("third") {
+		t.Error("a node with one core took a wake beside 24 busy guests")
 	}
 }

@@ -140,6 +140,15 @@ func (n *node) serve(a *attempt) {
 		a.turnBack(peer.Stale)
 		return
 	}
+	if l.r == nil {
+		computing := 0
+		n.table.Each(func(_ actor.UID, s schedule.State, _ bool) {
+			if s.Wants && !s.Idle {
+				computing++
+			}
+		})
+		n.pace.SetComputing(computing)
+	}
 	a.pace = n.pace.Time()
 	if l.r == nil {
 		switch {

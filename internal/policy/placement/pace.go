@@ -9,7 +9,8 @@ import (
 
 // A slow or busy machine gets fewer wakes from packs, in three steps:
 //
-//  1. Each node keeps a Pace, which is how long it would take to restore an actor, and tells each router that it hears from.
+//  1. Each node keeps a Pace, which is how long it would take to restore an actor beside the guests that compute there now.
+//     It tells each router that it hears from.
 //  2. Each router keeps the latest of those in Paces, and sends with an attempt a limit that is somewhat above their median.
 //  3. A node whose pace is over that limit declines the attempt, unless it has the actor's sandbox. The router asks its next choice.
 //
@@ -29,6 +30,8 @@ const (
 	paceHalfLife = 90 * time.Second
 	// restoreCores is how many cores a restore keeps busy, as measured in journal/simulator.md.
 	restoreCores = 3
+	// guestsShare is the part of a busy machine's cores that is left for guests. See journal/where-the-time-goes.md.
+	guestsShare = 0.75
 	// A router goes by its latest mostPaces reports, and sets no limit until it has had fewestPaces.
 	fewestPaces, mostPaces = 4, 32
 )
@@ -43,6 +46,7 @@ type Pace struct {
 	logMean   float64
 	restores  int       // restores counts up to paceRestores.
 	restoring int       // restoring counts the restores in progress.
+	computing int       // computing is the latest argument of SetComputing.
 	endedAt   time.Time // endedAt is when the latest restore was timed.
 	declined  bool      // declined is set if the node has declined a wake since then.
 }
@@ -80,6 +84,13 @@ func (p *Pace) End(took time.Duration, now time.Time) {
 	p.endedAt = now
 }
 
+// SetComputing says how many guests now compute on the node, or are about to.
+func (p *Pace) SetComputing(guests int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.computing = guests
+}
+
 // Time returns how long a restore that began now would take, or zero if that is not known yet.
 func (p *Pace) Time() time.Duration {
 	p.mu.Lock()
@@ -87,16 +98,19 @@ func (p *Pace) Time() time.Duration {
 	return p.besideLocked(p.restoring)
 }
 
-// besideLocked returns how long a restore takes beside so many others.
+// besideLocked returns how long a restore takes beside so many others, and beside the guests that compute.
+// Those guests would be slowed as much by one more, for as long as they run.
 func (p *Pace) besideLocked(others int) time.Duration {
 	if p.restores < paceRestores {
 		return 0
 	}
-	return time.Duration(math.Exp(p.logMean) * (1 + float64(others*restoreCores)/float64(p.cores)))
+	byRestores := 1 + float64(others*restoreCores)/float64(p.cores)
+	byGuests := float64(p.computing+1) / max(guestsShare*float64(p.cores), 1)
+	return time.Duration(math.Exp(p.logMean) * max(byRestores, byGuests))
 }
 
 // Declines reports whether the node should leave a wake from packs to another. A zero limit is none.
-// If the actor is cached here, the node gives it up only for being slow, and not for being busy at this moment.
+// If the actor is cached here, the node gives it up only for being slow or having no free core, and not for a restore in progress.
 func (p *Pace) Declines(limit time.Duration, cached bool, now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
