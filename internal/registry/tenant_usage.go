@@ -82,12 +82,14 @@ func (ts Tenants) Usage(ctx context.Context, t actor.Tenant) (actor.TenantUsage,
 		return report, err
 	}
 	templates := templateBytes{listed: actor.PackSizes{}, builders: map[actor.UID]int64{}}
+	pins := newPinnedBytes()
 	add := func(kv *mvccpb.KeyValue) error {
 		switch key := string(kv.Key); {
 		case strings.HasPrefix(key, recordPrefix):
 			rec, err := decodeRecord(kv)
 			report.Actors++
 			sum = sum.Plus(rec.Usage)
+			pins.addActor(rec)
 			if actor.IsBuilders(string(rec.ID)) {
 				templates.builders[rec.UID] = rec.Usage.Stored
 			}
@@ -97,6 +99,7 @@ func (ts Tenants) Usage(ctx context.Context, t actor.Tenant) (actor.TenantUsage,
 			if !template.Replaced && !actor.IsBuilders(template.Name) {
 				report.Templates++
 			}
+			pins.addTemplate(template)
 			return cmp.Or(err, templates.add(template))
 		}
 		spent, err := sumOfUsage([]*mvccpb.KeyValue{kv})
@@ -109,6 +112,7 @@ func (ts Tenants) Usage(ctx context.Context, t actor.Tenant) (actor.TenantUsage,
 		}
 	}
 	sum.Stored += templates.total()
+	sum.Inherited = pins.total()
 	report.UsageReport = sum.Report()
 	// An actor that was being created at the same moment as its tenant is in no counter.
 	_, err = ts.correctCount(ctx, t, all(resp, 1), report.Actors)
