@@ -934,7 +934,7 @@ paths:
                     items:
                       type: object
                       properties:
-                        role: {type: string, enum: [registry, store, node]}
+                        role: {type: string, enum: [registry, store, node, router]}
                         name: {type: string}
                         addr: {type: string}
                         state: {type: string, enum: [serving, leading, retiring, draining, drained, filling, ignored, full, down]}

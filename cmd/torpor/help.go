@@ -18,7 +18,7 @@ var sections = []struct {
 	nouns []string
 }{
 	{"Use a cluster:", []string{"actor", "template", "status", "tenant", "token", "secret", "webhook", "mcp", "env"}},
-	{"Run a cluster:", []string{"up", "cluster", "node", "registry", "store", "backup", "build", "ready", "upgrade", "doctor"}},
+	{"Run a cluster:", []string{"up", "cluster", "node", "router", "registry", "store", "backup", "build", "ready", "upgrade", "doctor"}},
 	{"Test and measure:", []string{"verify", "bench", "sim"}},
 	{"Other:", nil},
 }

@@ -13,14 +13,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/daemon"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/stopsignal"
 	"github.com/torpor-dev/torpor/internal/support/textfile"
-	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 func init() { register("", nodeCommand) }
@@ -39,10 +37,7 @@ If a guest hangs or cannot be saved, the log names it, and a second signal ends 
 	var cfg daemon.Config
 	role := roleFlags(cmd)
 	address := addressFlags(cmd, 7450, "port for other nodes")
-	cmd.Flags().StringVar(&cfg.Listen, "listen", "127.0.0.1:7420", "`HOST:PORT` of the HTTP API")
-	// --tls-ends-elsewhere lets the API serve plain HTTP off loopback. It is off because tokens would cross the network in the clear.
-	// Turn it on behind a proxy that ends TLS. It has no gain to measure. See journal/bugs/NEW-753.md.
-	tlsEndsElsewhere := cmd.Flags().Bool("tls-ends-elsewhere", false, "serve plain HTTP off loopback, since a proxy in front ends TLS")
+	checkListen := listenFlags(cmd.Flags(), &cfg)
 	cmd.Flags().StringSliceVar(&cfg.Without, "without", nil,
 		"the `NAME` of a store server that is lost for good; what only it has is lost, if the registry or another server is old")
 	cmd.Flags().IntVar(&cfg.LocalNodes, "local-nodes", 0, "how many nodes share this machine's processors")
@@ -56,7 +51,7 @@ If a guest hangs or cannot be saved, the log names it, and a second signal ends 
 		if err := checkNodeFlags(&cfg); err != nil {
 			return err
 		}
-		if err := checkPlainHTTP(cfg, *tlsEndsElsewhere); err != nil {
+		if err := checkListen(); err != nil {
 			return err
 		}
 		if err := role.begin(); err != nil {
@@ -91,12 +86,7 @@ If a guest hangs or cannot be saved, the log names it, and a second signal ends 
 		cfg.Registry = address.join
 		cfg.PeerListen = address.addr()
 		cfg.PeerAddr = address.addr()
-		if role.clusterDir != "" {
-			if err := localcluster.RecallOTel(role.clusterDir); err != nil {
-				role.log.Warn("cannot read the OTEL variables that `torpor up` had", "error", err)
-			}
-		}
-		stopTracing, err := tracing.Start(cmd.Context(), role.name, role.log)
+		stopTracing, err := role.startTracing(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -110,17 +100,13 @@ If a guest hangs or cannot be saved, the log names it, and a second signal ends 
 func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	cfg.Memory = 8 << 30
 	cfg.Cache = 20 << 30
+	routerFlags(flags, cfg)
 	flags.IntVar(&cfg.Workers, "workers", 8, "how many actors a node runs at once")
 	flags.Var((*size)(&cfg.Memory), "node-memory", "all the RAM that a node may hold for actors, running or not")
 	flags.Var((*size)(&cfg.Cache), "node-cache", "size of a node's disk cache")
 	flags.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", 10*time.Second, "how long acknowledged work may go unsaved")
-	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "the longest that a silent node keeps its actors")
 	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
 	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "cache a template's files once for all of a node's actors; see SECURITY.md")
-	// --trusted-proxies lets a preview learn its visitors' addresses and scheme from a proxy in front. It is empty because any other
-	// caller could claim what it liked. Give it behind a proxy. See journal/previews.md.
-	flags.IPNetSliceVar(&cfg.TrustedProxies, "trusted-proxies", nil,
-		"`ranges`, such as 10.0.0.0/24, of the proxies whose X-Forwarded-For and X-Forwarded-Proto E2B's previews get")
 	// --deny-egress keeps guests from addresses of the cluster that are on no interface. It is empty because a node cannot find those
 	// itself. Set it on a machine behind NAT. It has no gain to measure. See journal/egress.md.
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil,
@@ -129,11 +115,30 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	// any such server. Set it for a company's own hosts. It has no gain to measure. See journal/secrets.md.
 	flags.StringVar(&cfg.EgressRoots, "egress-roots", "",
 		"a PEM `file` of private authorities to trust, besides this machine's, for the servers that get egress headers")
-	flags.BoolVar(&cfg.E2BBackground, "e2b-background", true, "let new E2B sandboxes go on with their work while no call is open")
 	// --hurry makes a short fault test meet the races of the store's upkeep. It is off because that work then competes with wakes all
 	// the time. Turn it on only in tests. Its gain was not measured: journal/verify.md lists the runs that used it.
 	flags.BoolVar(&cfg.Hurry, "hurry", false, "for fault tests: collect, scrub, vacuum and repair with hardly a rest")
 	flags.MarkHidden("hurry")
+	flags.DurationVar(&cfg.ColdAfter, "cold-after", 72*time.Hour, "how long an actor sleeps before it is cold; 0 means for ever")
+}
+
+// listenFlags adds the flags of the API's address, and returns their check.
+func listenFlags(flags *pflag.FlagSet, cfg *daemon.Config) (check func() error) {
+	flags.StringVar(&cfg.Listen, "listen", "127.0.0.1:7420", "`HOST:PORT` of the HTTP API")
+	// --tls-ends-elsewhere lets the API serve plain HTTP off loopback. It is off because tokens would cross the network in the clear.
+	// Turn it on behind a proxy that ends TLS. It has no gain to measure. See journal/bugs/NEW-753.md.
+	tlsEndsElsewhere := flags.Bool("tls-ends-elsewhere", false, "serve plain HTTP off loopback, since a proxy in front ends TLS")
+	return func() error { return checkPlainHTTP(*cfg, *tlsEndsElsewhere) }
+}
+
+// routerFlags adds those of nodeFlags that `torpor router` has too.
+func routerFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
+	flags.DurationVar(&cfg.Lease, "lease", 5*time.Second, "the longest that a silent node keeps its actors")
+	// --trusted-proxies lets a preview learn its visitors' addresses and scheme from a proxy in front. It is empty because any other
+	// caller could claim what it liked. Give it behind a proxy. See journal/previews.md.
+	flags.IPNetSliceVar(&cfg.TrustedProxies, "trusted-proxies", nil,
+		"`ranges`, such as 10.0.0.0/24, of the proxies whose X-Forwarded-For and X-Forwarded-Proto E2B's previews get")
+	flags.BoolVar(&cfg.E2BBackground, "e2b-background", true, "let new E2B sandboxes go on with their work while no call is open")
 	// --tls-cert hides clients' tokens and data from the network. It is off because it needs a certificate. Turn it on whenever
 	// clients come from another machine, unless a proxy ends TLS. It has no gain to measure. See journal/front-door.md.
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "",
@@ -145,7 +150,6 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	// --cold-store keeps a long sleeper in one copy's bytes, and not in three. It is empty because it needs a bucket. Set it when
 	// most actors sleep for days, and their first wake may take a little longer. See journal/cold-tier.md.
 	flags.StringVar(&cfg.ColdStore, "cold-store", "", "the `s3://BUCKET` to which cold actors move; without it they are only compacted")
-	flags.DurationVar(&cfg.ColdAfter, "cold-after", 72*time.Hour, "how long an actor sleeps before it is cold; 0 means for ever")
 }
 
 // checkNodeFlags checks the flags that nodeFlags added, and makes their paths absolute.
@@ -163,6 +167,19 @@ func checkNodeFlags(cfg *daemon.Config) (err error) {
 			return err
 		}
 	}
+	switch {
+	case cfg.Workers < 1:
+		return errors.New("--workers must be at least 1")
+	case cfg.CheckpointEvery <= 0:
+		return errors.New("--checkpoint-every must be above zero, such as 10s")
+	case cfg.ColdAfter < 0:
+		return errors.New("--cold-after must be a time such as 72h, or 0 for never")
+	}
+	return checkRouterFlags(cfg)
+}
+
+// checkRouterFlags is checkNodeFlags for the flags that routerFlags added.
+func checkRouterFlags(cfg *daemon.Config) (err error) {
 	if err := checkTLSFlags(cfg); err != nil {
 		return err
 	}
@@ -172,14 +189,8 @@ func checkNodeFlags(cfg *daemon.Config) (err error) {
 		}
 	}
 	switch {
-	case cfg.Workers < 1:
-		return errors.New("--workers must be at least 1")
-	case cfg.CheckpointEvery <= 0:
-		return errors.New("--checkpoint-every must be above zero, such as 10s")
 	case cfg.Lease < 2*time.Second:
 		return errors.New("--lease must be at least 2s, to outlast an election in the registry")
-	case cfg.ColdAfter < 0:
-		return errors.New("--cold-after must be a time such as 72h, or 0 for never")
 	case cfg.ColdStore != "" && !isBucketURL(cfg.ColdStore):
 		return errors.New("--cold-store must be s3://BUCKET[/PREFIX], with any credentials in the usual AWS variables or files")
 	case strings.Contains(cfg.Store, "://"):

@@ -21,6 +21,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/telemetry/logging"
+	"github.com/torpor-dev/torpor/internal/telemetry/tracing"
 )
 
 // These are the default ports of a registry member and of a store server.
@@ -29,9 +30,9 @@ const (
 	storePort    = roster.DefaultPort
 )
 
-// role holds what `torpor node`, `torpor store` and `torpor registry` have in common.
+// role holds what `torpor node`, `torpor router`, `torpor store` and `torpor registry` have in common.
 type role struct {
-	kind       string // kind is "node", "store" or "registry".
+	kind       string // kind is "node", "router", "store" or "registry".
 	name       string
 	dir        string
 	netns      string
@@ -47,11 +48,16 @@ type role struct {
 }
 
 func roleFlags(cmd *cobra.Command) *role {
+	r := folderlessRoleFlags(cmd)
+	cmd.Flags().StringVar(&r.dir, "dir", "", "`folder` for its data")
+	return r
+}
+
+func folderlessRoleFlags(cmd *cobra.Command) *role {
 	r := &role{kind: cmd.Name(), readSecret: secretFlag(cmd)}
 	flags := cmd.Flags()
 	r.secretFile = flags.Lookup("secret-file")
 	flags.StringVar(&r.name, "name", hostname(), "a name that no other "+cmd.Name()+" of the cluster has")
-	flags.StringVar(&r.dir, "dir", "", "`folder` for its data")
 	// `torpor up` sets these two.
 	flags.StringVar(&r.netns, "netns", "", "run in this network namespace")
 	flags.StringVar(&r.clusterDir, "cluster-dir", "", "keep this process's pid in this folder's cluster.json")
@@ -62,6 +68,20 @@ func roleFlags(cmd *cobra.Command) *role {
 
 // begin readies this process for its role, and claims its folder.
 func (r *role) begin() (err error) {
+	if err := r.beginWithoutFolder(); err != nil {
+		return err
+	}
+	if r.dir, err = realDir(r.dir); err != nil {
+		return err
+	}
+	if r.lock, err = localcluster.LockDir(r.dir); err != nil {
+		return err
+	}
+	r.joinLocalCluster()
+	return nil
+}
+
+func (r *role) beginWithoutFolder() (err error) {
 	if r.netns != "" {
 		if err := localcluster.EnterNetns(r.netns); err != nil {
 			return err
@@ -90,22 +110,30 @@ func (r *role) begin() (err error) {
 		return err
 	}
 	r.bin = filepath.Dir(program)
-	if r.dir, err = realDir(r.dir); err != nil {
-		return err
+	return nil
+}
+
+// joinLocalCluster makes this process known to the `torpor up` that it belongs to, if there is one.
+func (r *role) joinLocalCluster() {
+	if r.clusterDir == "" {
+		return
 	}
-	if r.lock, err = localcluster.LockDir(r.dir); err != nil {
-		return err
+	// A process that was restarted by hand has not inherited the cgroup of `torpor up`, so it joins it here. `torpor up`
+	// removes that cgroup when it stops.
+	prioritize(r.clusterDir, r.log)
+	if err := localcluster.Announce(r.clusterDir, r.name, os.Getpid()); err != nil {
+		// `torpor up` can still find this process by the lock on its folder, or a router by its arguments.
+		r.log.Warn("cannot put this pid in cluster.json", "error", err)
 	}
+}
+
+func (r *role) startTracing(ctx context.Context) (stop func(), _ error) {
 	if r.clusterDir != "" {
-		// A process that was restarted by hand has not inherited the cgroup of `torpor up`, so it joins it here. `torpor up`
-		// removes that cgroup when it stops.
-		prioritize(r.clusterDir, r.log)
-		if err := localcluster.Announce(r.clusterDir, r.name, os.Getpid()); err != nil {
-			// `torpor up` can still find this process by the lock on its folder.
-			r.log.Warn("cannot put this pid in cluster.json", "error", err)
+		if err := localcluster.RecallOTel(r.clusterDir); err != nil {
+			r.log.Warn("cannot read the OTEL variables that `torpor up` had", "error", err)
 		}
 	}
-	return nil
+	return tracing.Start(ctx, r.name, r.log)
 }
 
 // prioritize moves this process into a cgroup that gets processor time ahead of guests and other programs. Processes that give the

@@ -31,8 +31,8 @@ func upCommand() *cobra.Command {
 		Short: "Run a whole cluster on this machine",
 		Long: `Run a whole cluster on this machine, in the foreground.
 
-One node is one process, with its own registry and a folder as the store. Several nodes
-come with 3 registry members and at least 4 store servers. Once they all serve,
+One node is one process, with its own registry and a folder as the store. Several nodes,
+or any --routers, come with 3 registry members and at least 4 store servers. Once they all serve,
 DIR/cluster.json lists the token, the routers and the processes.
 
 Ctrl-C checkpoints every actor and stops. The same --dir brings it all back, and a flag
@@ -49,6 +49,7 @@ names it and waits, until a second Ctrl-C.`,
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "`folder` for all of the cluster's data")
 	flags.IntVar(&cfg.Nodes, "nodes", 1, "number of nodes")
+	flags.IntVar(&cfg.Routers, "routers", 0, "number of processes that only route, under which nodes can restart; clients then use those")
 	flags.IntVar(&cfg.Zones, "zones", 0, "number of zones to deal the store servers out among, as their --zone would")
 	flags.IntVar(&cfg.Port, "port", 7420, "port of the first router, which the others follow; 0 picks free ones")
 	// --netns lets a test cut one process off from the others. It is off because it adds a bridge and namespaces to the machine, which
@@ -82,6 +83,7 @@ names it and waits, until a second Ctrl-C.`,
 		cfg.Check = func() error { return daemon.Check(filepath.Dir(cfg.Program)) }
 		cfg.Store = node.Store
 		cfg.NodeArgs = nodeArgs(node)
+		cfg.RouterArgs = routerArgs(node)
 		cfg.Ready = func(info localcluster.Info) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Torpor is up at %s, with a dashboard at /dashboard/. Ctrl-C stops it. In another shell:\n\n%s\n",
 				info.Routers[0], nextSteps(cfg.Program, cfg.Dir))
@@ -122,23 +124,13 @@ func nodeArgs(node daemon.Config) []string {
 		"--node-memory", (*size)(&node.Memory).String(),
 		"--node-cache", (*size)(&node.Cache).String(),
 		"--checkpoint-every", node.CheckpointEvery.String(),
-		"--lease", node.Lease.String(),
 		"--cold-after", node.ColdAfter.String(),
-	}
-	if node.ColdStore != "" {
-		args = append(args, "--cold-store", node.ColdStore)
 	}
 	for _, denied := range node.DenyEgress {
 		args = append(args, "--deny-egress", denied)
 	}
-	for _, proxies := range node.TrustedProxies {
-		args = append(args, "--trusted-proxies", proxies.String())
-	}
 	if node.EgressRoots != "" {
 		args = append(args, "--egress-roots", node.EgressRoots)
-	}
-	if !node.E2BBackground {
-		args = append(args, "--e2b-background=false")
 	}
 	if !node.DirectReads {
 		args = append(args, "--direct-reads=false")
@@ -146,14 +138,29 @@ func nodeArgs(node daemon.Config) []string {
 	if !node.ShareTemplates {
 		args = append(args, "--share-templates=false")
 	}
+	if node.Hurry {
+		args = append(args, "--hurry")
+	}
+	return append(args, routerArgs(node)...)
+}
+
+// routerArgs is nodeArgs for the values of routerFlags.
+func routerArgs(node daemon.Config) []string {
+	args := []string{"--lease", node.Lease.String()}
+	if node.ColdStore != "" {
+		args = append(args, "--cold-store", node.ColdStore)
+	}
+	for _, proxies := range node.TrustedProxies {
+		args = append(args, "--trusted-proxies", proxies.String())
+	}
+	if !node.E2BBackground {
+		args = append(args, "--e2b-background=false")
+	}
 	if node.TLSCert != "" {
 		args = append(args, "--tls-cert", node.TLSCert, "--tls-key", node.TLSKey)
 	}
 	if node.Stall != 0 {
 		args = append(args, "--stall", node.Stall.String())
-	}
-	if node.Hurry {
-		args = append(args, "--hurry")
 	}
 	return args
 }

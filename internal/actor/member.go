@@ -10,7 +10,7 @@ const (
 
 // Member is a process of the cluster, as one node finds it.
 type Member struct {
-	Role string `json:"role"` // "registry", "store" or "node"
+	Role string `json:"role"` // "registry", "store", "node" or "router"
 	Name string `json:"name"`
 	Addr string `json:"addr"`
 	// State is "serving", "leading", "retiring", "draining" or "drained", or else "filling", "ignored", "full" or "down".

@@ -33,8 +33,9 @@ import (
 
 var errTenureOver = fmt.Errorf("%w: it has ended this node's tenure", errReplacedAsWriter)
 
-// vouchForMarks works until ctx ends, or a mark shows that the catalog goes on in another store than this node's.
-func (w *Writer) vouchForMarks(ctx context.Context) error {
+// VouchForMarks works until ctx ends, or a mark shows that the catalog goes on in another store than this node's.
+// Run does this too. A process that is never the writer calls only this.
+func (w *Writer) VouchForMarks(ctx context.Context) error {
 	for warned := false; ; {
 		mark, err := w.Registry.Catalog().NextHeldMark(ctx)
 		if err != nil {

@@ -212,7 +212,7 @@ func TestASnapshotOutlastsATakeoverWithinItsCluster(t *testing.T) {
 			r := newRig(t)
 			r.fill(1)
 			first, second := r.sharer("one"), r.sharer("two")
-			go func() { _ = first.vouchForMarks(r.ctx) }()
+			go func() { _ = first.VouchForMarks(r.ctx) }()
 			Must(t, (&term{Writer: first.Writer}).checkAgain(r.ctx, 0))
 			var s snapshot
 			var err error

@@ -171,7 +171,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	work.Go(func() { stop(w.maintain(life)) })
 	work.Go(func() { w.tendServers(life) })
 	work.Go(func() { w.answerInquiries(life) })
-	work.Go(func() { stop(w.vouchForMarks(life)) })
+	work.Go(func() { stop(w.VouchForMarks(life)) })
 	if w.MemoDir != "" {
 		go w.keepMemo(life) // A disk that hangs must not hold up the node's stop.
 	}

@@ -45,21 +45,7 @@ func (d *daemon) rebuildIfOld(ctx context.Context, addrs []string) error {
 // startCatalog makes sure that the registry is not old, and then takes this node's part in writing the catalog.
 // It comes before the node joins, serves or collects.
 func (d *daemon) startCatalog(ctx context.Context) error {
-	w := &catalog.Writer{
-		Catalog:  catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey},
-		Registry: d.registry,
-		Node:     d.Name,
-		Nodes:    d.liveNames,
-		Log:      d.Log,
-		Without:  d.Without,
-	}
-	_, onBucket := d.single.(*store.S3)
-	w.StandsAlone = len(d.Registry) == 0
-	w.NeedsTenure = onBucket && w.StandsAlone
-	w.SharesStore = d.sharesStore()
-	if !w.StandsAlone {
-		w.MemoDir = d.Dir
-	}
+	w := d.newCatalogWriter()
 	if err := d.untilChecked(ctx, w, w.Begin); err != nil {
 		return err
 	}
@@ -125,4 +111,23 @@ func (d *daemon) recordStart(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+func (d *daemon) newCatalogWriter() *catalog.Writer {
+	w := &catalog.Writer{
+		Catalog:  catalog.Catalog{Store: d.store.(store.ObjectStore), Key: d.packKey},
+		Registry: d.registry,
+		Node:     d.Name,
+		Nodes:    d.liveNames,
+		Log:      d.Log,
+		Without:  d.Without,
+	}
+	_, onBucket := d.single.(*store.S3)
+	w.StandsAlone = len(d.Registry) == 0
+	w.NeedsTenure = onBucket && w.StandsAlone
+	w.SharesStore = d.sharesStore()
+	if !w.StandsAlone {
+		w.MemoDir = d.Dir
+	}
+	return w
 }

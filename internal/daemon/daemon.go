@@ -2,6 +2,7 @@
 //
 // daemon.start lists the steps of a start. Each step may use what the earlier ones have made, and registers its own clean-up,
 // which runs in the opposite order. startup.go has the main steps, and drain.go has the way a node stops.
+// lone_router.go builds a router alone from some of the same steps.
 // memory.go divides the node's RAM among its parts, which also sets the number of spare sandboxes.
 //
 // It may import every group but admin and lab.
@@ -143,6 +144,8 @@ type daemon struct {
 	registry *registry.Registry
 	// logged is the registry as the node uses it. It is nil in a cluster that has no keepers.
 	logged *logged.Registry
+	// nodesHaveLogs is set if the cluster has keepers.
+	nodesHaveLogs bool
 	// addresses has those of the cluster's machines, which guests may not reach.
 	addresses clusterAddresses
 
@@ -173,8 +176,10 @@ type daemon struct {
 	// runtime is nil if Config.StandIn is set. nodeRuntime is what the node uses: runtime, or its stand-in.
 	runtime     *instance.Runtime
 	nodeRuntime node.Runtime
-	node        *node.Node
-	session     *registry.Session
+	// engine is the runtime's, or one that only reads.
+	engine  *checkpoint.Engine
+	node    *node.Node
+	session *registry.Session
 	drain
 
 	router   *router.Router
@@ -190,9 +195,11 @@ type daemon struct {
 	logs  gather.Sources
 	base  *base.Maker
 
-	// listener and server are those for clients.
+	// listen returns the socket for clients. listener and server use it, from the time that serving is set.
+	listen   func(addr string) (net.Listener, error)
 	listener *listener.Listener
 	server   *http.Server
+	serving  atomic.Bool
 
 	liveHeap  atomic.Int64 // liveHeap is the bytes that the last garbage collection left.
 	wholeRoom wholeRoom
@@ -200,6 +207,7 @@ type daemon struct {
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {
 	d := &daemon{Config: cfg, metrics: metrics.New(), failed: make(chan error, 4), released: make(chan struct{})}
+	d.listen = listener.Socket
 	d.drainGrace = drainGrace
 	d.callGrace = callGrace
 	d.requestGrace = requestGrace
@@ -223,21 +231,36 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 // /healthz answers only once the node serves.
 //
 // A node that finds its registry old, replaced or superseded stops at once, and saves, deletes and answers nothing more.
-func Run(ctx context.Context, cfg Config) (err error) {
+func Run(ctx context.Context, cfg Config) error {
 	d := newDaemon(ctx, cfg)
+	return d.run(ctx, []step{d.start}, d.serveUntilStopped)
+}
+
+// step is one part of a start.
+type step = func(context.Context) error
+
+func takeSteps(ctx context.Context, steps []step) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// run takes the steps of a start, serves, and cleans up.
+func (d *daemon) run(ctx context.Context, start []step, serve step) (err error) {
 	defer d.end()
 	defer func() { err = errors.Join(err, d.cleanUp()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(d.lifetime, cancel)
-	if err := d.start(ctx); err != nil {
-		return cmp.Or(d.whyHalted(), err)
-	}
-	return d.serveUntilStopped(ctx)
+	err = takeSteps(ctx, append(start, serve))
+	return cmp.Or(d.whyHalted(), err)
 }
 
 func (d *daemon) start(ctx context.Context) error {
-	steps := []func(context.Context) error{
+	return takeSteps(ctx, []step{
 		d.fitMemory,
 		d.holdFolders,
 		d.checkForm,
@@ -267,13 +290,7 @@ func (d *daemon) start(ctx context.Context) error {
 		d.recordStart,
 		d.recordForm,
 		d.startAPI,
-	}
-	for _, step := range steps {
-		if err := step(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 func (d *daemon) serveUntilStopped(ctx context.Context) (err error) {

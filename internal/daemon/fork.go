@@ -26,20 +26,20 @@ func (f forks) planner() registry.Forks {
 
 func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTargets) (ownership.Step, error) {
 	return f.planner().PlanFork(ctx, rec, want, func(ctx context.Context, root actor.Root) (actor.PackSizes, error) {
-		if f.d.runtime == nil {
+		if f.d.engine == nil {
 			return checkpoint.SizedPacks(ctx, f.d.tiered, f.d.packKey, root)
 		}
-		return f.d.runtime.Engine.Packs(ctx, root)
+		return f.d.engine.Packs(ctx, root)
 	})
 }
 
 // unserved implements registry.Forks.Unserved, by looking for the calls' ids in the head's ledger.
 func (f forks) unserved(ctx context.Context, rec actor.Record, timers []actor.Timer) ([]actor.Timer, error) {
 	mayHaveFired := func(t actor.Timer) bool { return t.Do == actor.DoCall && time.Until(t.At) < firedEarlyBy }
-	if f.d.runtime == nil || rec.Head.Root.IsZero() || !slices.ContainsFunc(timers, mayHaveFired) {
+	if f.d.engine == nil || rec.Head.Root.IsZero() || !slices.ContainsFunc(timers, mayHaveFired) {
 		return timers, nil
 	}
-	image, err := f.d.runtime.Engine.Open(ctx, rec.UID, rec.Head.Root)
+	image, err := f.d.engine.Open(ctx, rec.UID, rec.Head.Root)
 	if err != nil {
 		return nil, err
 	}

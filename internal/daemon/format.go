@@ -89,6 +89,17 @@ func (d *daemon) membersWithFormats(ctx context.Context) ([]actor.Member, error)
 	return members, err
 }
 
+// membersAndRouters is membersWithFormats, with the lone routers that it can learn of.
+func (d *daemon) membersAndRouters(ctx context.Context) ([]actor.Member, error) {
+	routers := make(chan []actor.Member, 1)
+	go func() {
+		known, _ := d.loneRouters(ctx) // A node that does not answer is listed as down.
+		routers <- known
+	}()
+	members, err := d.membersWithFormats(ctx)
+	return append(members, <-routers...), err
+}
+
 // finishUpgrade raises the cluster's format to that of its programs, if they all have the same.
 func (d *daemon) finishUpgrade(ctx context.Context) error {
 	members, err := d.membersWithFormats(ctx)
@@ -99,9 +110,13 @@ func (d *daemon) finishUpgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	newest, behind := actor.Behind(slices.Concat(members, missing))
+	routers, unheard := d.loneRouters(ctx)
+	newest, behind := actor.Behind(slices.Concat(members, missing, routers))
 	if len(behind) > 0 {
 		return actor.Errorf(actor.Conflict, "every process must first run a Torpor of format %d: %s", newest, strings.Join(behind, "; "))
+	}
+	if unheard != nil {
+		return actor.Errorf(actor.NotDelivered, "it is not known which routers run (%v): try again", unheard)
 	}
 	if err := d.registry.SwitchFormat(ctx); err != nil {
 		return err

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -11,10 +10,14 @@ import (
 )
 
 // listenForClients opens the clients' port, and sets the timeouts of the server that will serve it.
-func (d *daemon) listenForClients(ctx context.Context, s *http.Server) (*listener.Listener, error) {
-	l, err := listener.Listen(ctx, d.Listen, s)
+func (d *daemon) listenForClients(s *http.Server) (*listener.Listener, error) {
+	socket, err := d.listen(d.Listen)
 	if err != nil {
 		return nil, cannotListen(err)
+	}
+	l, err := listener.New(socket, s)
+	if err != nil {
+		return nil, err
 	}
 	if d.TLSCert != "" {
 		if l.TLS, err = listener.LoadTLS(d.TLSCert, d.TLSKey, d.Log); err != nil {

@@ -23,7 +23,7 @@ const (
 // holdFolders opens the node's own folder, and its store if that is a folder or a bucket. It makes nothing in the store.
 // All the later steps use this one client, so that what they check is what the node then writes to.
 func (d *daemon) holdFolders(ctx context.Context) (err error) {
-	if d.Dir != "" { // A node of test/fleet has no folder.
+	if d.Dir != "" { // A lone router has no folder, and nor has a node of test/fleet.
 		if d.dir, err = os.Open(d.Dir); err != nil {
 			return err
 		}

@@ -35,6 +35,10 @@ func (d *daemon) startTenants(ctx context.Context) error {
 	hooks := webhook.Config{Registry: d.registry, Key: d.webhookKey(), Leads: d.isSteward, Dial: d.dialFor, Roots: d.proxy.Roots, Log: d.Log}
 	d.onceReleased(func(ctx context.Context) { webhook.Run(ctx, hooks) })
 	d.background(d.tendTenants)
+	return d.watchTenants(ctx)
+}
+
+func (d *daemon) watchTenants(ctx context.Context) error {
 	watch, started := d.watching(ctx)
 	defer started()
 	return d.registry.Tenants().Watch(watch)

@@ -54,12 +54,13 @@ type Revisions struct {
 	r *Registry
 
 	generation uint64
-	start      uint64
 	startedAt  int64 // startedAt is a revision at which the registry had this start.
 	// reached has, for starts of this generation, a revision up to which their heartbeats are known to be in this history.
 	reached *lru.Cache[uint64, int64]
 
 	mu sync.Mutex
+	// start is this process's, or that of the node which it follows.
+	start uint64
 	// beats has the revisions of this start's heartbeats, from the latest that the catalog has.
 	beats []int64
 }
@@ -127,9 +128,9 @@ func (v *Revisions) noteBeat(revision int64) {
 	}
 }
 
-// stored returns the latest heartbeat that the catalog has passed, or 0, and forgets those before it.
+// stored returns the latest heartbeat that the catalog has passed, and its start, or zeros. It forgets those before it.
 // further is where the catalog ends, if the start has had a heartbeat since.
-func (v *Revisions) stored() (beat, further int64) {
+func (v *Revisions) stored() (start uint64, beat, further int64) {
 	logged := v.r.mark.lastLogged()
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -138,21 +139,18 @@ func (v *Revisions) stored() (beat, further int64) {
 	}
 	switch {
 	case v.beats[0] > logged:
-		return 0, 0
+		return 0, 0, 0
 	case len(v.beats) == 1:
-		return v.beats[0], 0
+		return v.start, v.beats[0], 0
 	}
-	return v.beats[0], logged
+	return v.start, v.beats[0], logged
 }
 
 // Present returns the revision for an answer. It makes no call.
 func (v *Revisions) Present() actor.Revision {
 	// A registry may lose whatever the catalog lacks, and no harm is done. So only the rest is claimed.
 	present := actor.Revision{Generation: v.generation, Number: v.r.highestRevision.Load()}
-	present.Stored, present.Further = v.stored()
-	if present.Stored > 0 {
-		present.Start = v.start
-	}
+	present.Start, present.Stored, present.Further = v.stored()
 	return present
 }
 

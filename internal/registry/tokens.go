@@ -53,15 +53,15 @@ func (t machineTime) mayShareClock(other machineTime) bool {
 // A token that is forgotten can no longer be revoked, so the clocks of two machines must agree that it has expired.
 // A revocation is never forgotten. Only a router's own clock would then refuse its token, and that clock may be slow.
 func (ts Tokens) forgetExpired(ctx context.Context) ([]*pb.RequestOp, error) {
-	s := ts.r.session.Load()
-	if s == nil {
-		return nil, nil
+	machine, _ := os.Hostname() // A router that is no node's has no other name for it.
+	if s := ts.r.session.Load(); s != nil {
+		machine = s.node.Machine
 	}
 	resp, err := ts.r.read(ctx, get(tokenTimeKey))
 	if err != nil {
 		return nil, err
 	}
-	own := newMachineTime(s.node.Machine)
+	own := newMachineTime(machine)
 	ops := do(put(tokenTimeKey, encodeJSON(own)))
 	if one(resp, 0) == nil {
 		return ops, nil

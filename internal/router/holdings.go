@@ -42,10 +42,16 @@ func newHoldings() *Holdings {
 
 func (h *Holdings) add(holding peer.Holding) { h.known.Add(holding.ID, holding) }
 
-// ShareHoldings returns Holdings that answer other routers through s, and ask them through dialer. Call it before s serves.
-func ShareHoldings(s *http.Server, dialer *peer.Dialer) *Holdings {
+// AskForHoldings returns Holdings that ask the directories through dialer, and answer nobody.
+func AskForHoldings(dialer *peer.Dialer) *Holdings {
 	h := newHoldings()
 	h.dialer = dialer
+	return h
+}
+
+// ShareHoldings returns Holdings that answer other routers through s, and ask them through dialer. Call it before s serves.
+func ShareHoldings(s *http.Server, dialer *peer.Dialer) *Holdings {
+	h := AskForHoldings(dialer)
 	peer.HoldingQuestion.Handle(s, func(id actor.ID) (peer.Holding, error) {
 		known, _ := h.known.Get(id)
 		return known, nil

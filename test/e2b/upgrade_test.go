@@ -24,16 +24,21 @@ func TestLongCommandsOutlastARollToTheNextFormat(t *testing.T) {
 	c := &rig.Cluster{StartLimit: patience, Options: localcluster.Options{
 		Nodes:   4,
 		Workers: 3,
-		Args:    []string{"--lease", "1m", "--node-memory", "1GiB"},
+		Args:    []string{"--lease", "1m", "--node-memory", "1GiB", "--routers", "1"},
 	}}
 	c.Start(t)
+	rig.Check(t, rig.LinkRouter(ctx, c.Running, "router-1"))
 	info := c.Info()
 	env := slices.Concat(os.Environ(), rig.ClientEnv(info))
 	run := func(name string, args ...string) error {
 		cmd := exec.CommandContext(ctx, name, args...)
 		cmd.Env = env
-		if out, err := cmd.CombinedOutput(); err != nil {
+		out, err := cmd.CombinedOutput()
+		if err != nil {
 			return fmt.Errorf("%s: %w\n%s", cmd, err, out)
+		}
+		if name != rig.Program {
+			t.Logf("%s", out)
 		}
 		return nil
 	}
@@ -56,8 +61,12 @@ func TestLongCommandsOutlastARollToTheNextFormat(t *testing.T) {
 	rig.Check(t, run("../../build/node", "upgrade.test.mjs"))
 }
 
-// install restarts the node, the store server and any member of one number with another program.
+// install restarts the node, the store server and any member of one number with another program. Or it replaces the router.
 func install(ctx context.Context, c *localcluster.Running, number, program string) (err error) {
+	if number == "router" {
+		_, err := rig.ReplaceRouter(ctx, c, "router-1", program)
+		return err
+	}
 	var names []string
 	for _, role := range []string{localcluster.RoleNode, localcluster.RoleStore, localcluster.RoleRegistry} {
 		if p, ok := c.Info().Process(role + "-" + number); ok {

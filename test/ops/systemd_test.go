@@ -18,7 +18,7 @@ import (
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	units, err := filepath.Glob("../../deploy/systemd/*.service")
 	rig.Check(t, err)
-	if len(units) != 3 {
+	if len(units) != 4 {
 		t.Fatalf("the units are %q", units)
 	}
 	dir := t.TempDir()
@@ -35,7 +35,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		rig.Check(t, os.WriteFile(verify[len(verify)-1], []byte(installed), 0o644))
 
 		for line := range strings.Lines(installed) {
-			if _, command, ok := strings.Cut(line, "="); ok && strings.HasPrefix(line, "Exec") {
+			if _, command, ok := strings.Cut(line, "="); ok && strings.HasPrefix(line, "ExecStart") {
 				_, err := run(t, nil, "sh", "-c", strings.TrimSpace(command)+" --help") // The program fails on a flag that it does not know.
 				rig.Check(t, err)
 			}

@@ -29,6 +29,7 @@ import (
 const nextFormat = actor.Format + 1
 
 // Four machines go to the next release, with a kill halfway. They all go back, and forward again, and then the format is raised.
+// The load goes through two lone routers, which replace themselves on the way.
 func TestAClusterRollsToTheNextFormatUnderLoad(t *testing.T) {
 	t.Parallel()
 	old, next := rig.Program, rig.InstallNext(t)
@@ -38,13 +39,26 @@ func TestAClusterRollsToTheNextFormatUnderLoad(t *testing.T) {
 		}
 		return steps
 	}
+	replaceRouters := func(program string) []faults.UpgradeStep {
+		return []faults.UpgradeStep{faults.Operate(func(ctx context.Context, c *localcluster.Running) error {
+			ctx, cancel := context.WithTimeout(ctx, rig.Patience)
+			defer cancel()
+			first, firstErr := rig.ReplaceRouter(ctx, c, "router-1", program)
+			second, secondErr := rig.ReplaceRouter(ctx, c, "router-2", program)
+			return errors.Join(firstErr, secondErr, first.Wait(ctx), second.Wait(ctx))
+		})}
+	}
 	scenario := faults.Upgrade(slices.Concat(
 		roll(next, 1, 2),
 		[]faults.UpgradeStep{faults.Kill(2), faults.Operate(checkHalfway)},
+		replaceRouters(next),
 		roll(next, 3, 4),
 		[]faults.UpgradeStep{faults.Operate(checkUnfinished)},
 		roll(old, 4, 3, 2, 1),
-		roll(next, 1, 2, 3, 4),
+		replaceRouters(old),
+		roll(next, 3, 2),
+		replaceRouters(next),
+		roll(next, 1, 4),
 		[]faults.UpgradeStep{faults.Operate(finish), faults.Kill(1)},
 	)...)
 	dir, err := os.MkdirTemp("", "torpor-upgrade-")
@@ -52,12 +66,26 @@ func TestAClusterRollsToTheNextFormatUnderLoad(t *testing.T) {
 	t.Log("if the test fails, the history and the logs stay in", dir)
 	cfg := verify.Config{Bin: filepath.Dir(old), Dir: dir, Actors: 12, Rate: 6, Seed: 1,
 		Lease: 5 * time.Second, CheckpointEvery: 2 * time.Second, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	cfg.LoneRouters = 2
+	var routers []string
+	cfg.BeforeLoad = func(ctx context.Context, c *localcluster.Running) error {
+		routers = c.Info().Routers
+		return errors.Join(rig.LinkRouter(ctx, c, "router-1"), rig.LinkRouter(ctx, c, "router-2"))
+	}
 	rig.Check(t, verify.Conclude(t.Output(), cfg.Dir, verify.Play(t.Context(), cfg, scenario)))
 
 	h, err := verify.Load(filepath.Join(cfg.Dir, verify.HistoryFile), "")
 	rig.Check(t, err)
 	logSlowest(t, h)
-	rig.Check(t, os.RemoveAll(dir))
+	for _, op := range h.Ops { // The checker has judged the streams that broke, and the refusals.
+		lost := op.Failure == checker.Unreachable || op.Failure == checker.TimedOut || op.Failure == checker.Broken && op.Status == 0
+		if lost && slices.Contains(routers, op.Router) {
+			t.Errorf("a lone router gave no answer: %s", &op)
+		}
+	}
+	if !t.Failed() {
+		rig.Check(t, os.RemoveAll(dir))
+	}
 }
 
 // operate runs a command of the nth node's program, against that node.
@@ -84,6 +112,9 @@ func checkHalfway(ctx context.Context, c *localcluster.Running) (err error) {
 	var behind []string
 	for _, name := range []string{"node-3", "node-4", "store-3", "store-4", "registry-3"} {
 		behind = append(behind, fmt.Sprintf("%s has format %d", name, actor.Format))
+	}
+	for _, p := range c.Info().Role(localcluster.RoleRouter) {
+		behind = append(behind, fmt.Sprintf("%s/%d has format %d", p.Name, p.PID, actor.Format))
 	}
 	for _, n := range []int{1, 4} {
 		status := operate(ctx, c, n, "status")
@@ -119,7 +150,7 @@ func finish(ctx context.Context, c *localcluster.Running) error {
 	defer cancel()
 	for {
 		stored, marked := inNextFormat(c)
-		if stored && marked == len(c.Info().Processes) {
+		if stored && marked == len(c.Info().Processes)-len(c.Info().Role(localcluster.RoleRouter)) {
 			return checkOldIsRefused(ctx, c, "store-4")
 		}
 		if wait.Sleep(ctx, time.Second) != nil {
@@ -175,6 +206,7 @@ func logSlowest(t *testing.T, h *checker.History) {
 				}
 			default:
 				others[op.Code+string(op.Failure)]++
+				t.Logf("%s: %s", &op, op.Detail)
 			}
 		}
 		slices.Sort(times)

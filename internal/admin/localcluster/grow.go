@@ -19,7 +19,7 @@ func loneRegistry(dir string) string { return filepath.Join(loneDir(dir), "regis
 // beginGrowth notes in the layout that a cluster of one node is to become one of several. It comes before reshape.
 // A start that goes on with a growth checks the store again, since the interruption may have left its disk unmounted.
 func (r *run) beginGrowth() error {
-	begins := r.layout.Served && r.layout.Nodes == 1 && r.Nodes > 1
+	begins := r.layout.Served && !r.layout.joined() && r.joined()
 	if !begins && !r.layout.Growing {
 		return nil
 	}
@@ -38,6 +38,7 @@ func (r *run) beginGrowth() error {
 		r.layout.Flags = map[string]string{}
 	}
 	r.layout.Flags["nodes"] = strconv.Itoa(r.Nodes) // A start that follows an interruption must go on with this.
+	r.layout.Flags["routers"] = strconv.Itoa(r.Routers)
 	return nil
 }
 

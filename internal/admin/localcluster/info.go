@@ -8,7 +8,7 @@
 //	layout.json   the shape and the ports, which outlast a stop
 //	cluster.json  the token, routers and processes; only while the cluster is up
 //	lock          locked by `torpor up`
-//	NAME/         one process's data, its log, and a lock that it holds
+//	NAME/         one process's data, its log, and a lock that it holds; a router's has only its log
 package localcluster
 
 import (
@@ -28,12 +28,13 @@ const (
 	RoleNode     = "node"
 	RoleRegistry = "registry"
 	RoleStore    = "store"
+	RoleRouter   = "router"
 )
 
 // Info is the content of cluster.json.
 type Info struct {
 	Token     string    `json:"token"`   // Token is the admin's token.
-	Routers   []string  `json:"routers"` // Routers has the URL of each node's HTTP API.
+	Routers   []string  `json:"routers"` // Routers has the URL of each process that only routes, or else of each node.
 	Processes []Process `json:"processes"`
 	// Host is an address of this machine that every process can reach.
 	Host string `json:"host"`
@@ -41,13 +42,13 @@ type Info struct {
 	PID int `json:"pid"`
 }
 
-// Process is one node, store server or registry member of the cluster.
+// Process is one node, router, store server or registry member of the cluster.
 type Process struct {
 	Name   string   `json:"name"`
 	Role   string   `json:"role"`
 	PID    int      `json:"pid"`
 	Dir    string   `json:"dir"`
-	Router string   `json:"router"` // Router is the URL of a node's HTTP API. It is empty for other roles.
+	Router string   `json:"router"` // Router is the URL of the HTTP API of a node or a router. It is empty for other roles.
 	Netns  string   `json:"netns"`  // Netns is its network namespace, if it has one. Its interface there is eth0.
 	Argv   []string `json:"argv"`   // Argv is the command that starts it, and that can start it again.
 	// Addr is the HOST:PORT at which the other processes reach it.
@@ -69,6 +70,14 @@ func (i Info) Process(name string) (Process, bool) {
 // Role returns the processes that have a role.
 func (i Info) Role(role string) []Process {
 	return slices.DeleteFunc(slices.Clone(i.Processes), func(p Process) bool { return p.Role != role })
+}
+
+// Doors returns the processes that clients are to call: those that only route, or else the nodes.
+func (i Info) Doors() []Process {
+	if routers := i.Role(RoleRouter); len(routers) > 0 {
+		return routers
+	}
+	return i.Role(RoleNode)
 }
 
 // IsCopyIn reports whether i, which was read from dir, describes the processes of another folder.

@@ -15,7 +15,7 @@ func JoinPath(dir string) string { return filepath.Join(dir, "join") }
 
 // nameStores puts the layout's store servers in the join file. It keeps those that the operator has added.
 func (r *run) nameStores() error {
-	if r.Nodes == 1 {
+	if !r.joined() {
 		return nil // A node that stands alone has no join file.
 	}
 	if !r.layout.Served { // An earlier try may have had other servers, or another store.

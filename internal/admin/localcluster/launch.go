@@ -98,7 +98,7 @@ func (r *Running) Info() Info {
 // Client returns a new client of the ith router, counting from 0.
 func (r *Running) Client(i int) *client.Client {
 	info := r.Info()
-	return info.Role(RoleNode)[i].Client(info.Token)
+	return info.Doors()[i].Client(info.Token)
 }
 
 func (r *Running) process(name string) (Process, error) {
@@ -153,7 +153,7 @@ func (r *Running) Restart(name string, env ...string) error {
 		if c.hasExited() {
 			return false, fmt.Errorf("%s ended at once:\n%s", name, tail(p.Log()))
 		}
-		return lockHolder(p.Dir) == c.Pid, nil
+		return p.Role == RoleRouter || lockHolder(p.Dir) == c.Pid, nil
 	})
 }
 

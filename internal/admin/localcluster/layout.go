@@ -16,26 +16,34 @@ const (
 	registryMembers = 3
 	minStores       = 4 // Four servers can take three copies while one is down.
 	maxNodes        = 100
+	maxRouters      = 20
 )
 
 // layout is what a cluster keeps from one run to the next. Registry members know each other by address, so addresses must last.
 type layout struct {
 	// Served is set once the cluster has served. Until then it has no data, and any flag can be mended.
-	Served bool   `json:"served"`
-	Nodes  int    `json:"nodes"`
-	Stores int    `json:"stores"`
-	Store  string `json:"store,omitempty"`
+	Served bool `json:"served"`
+	Nodes  int  `json:"nodes"`
+	Stores int  `json:"stores"`
+	// LoneRouters counts the processes that only route.
+	LoneRouters int    `json:"lone_routers,omitempty"`
+	Store       string `json:"store,omitempty"`
 	// Growing is set while the data of what was a single node may not yet be in the members and the store servers.
 	Growing bool `json:"growing,omitempty"`
 	// Unproven is set while the cluster grows from a node whose registry was old or lost. Every actor then counts a rollback.
 	Unproven bool `json:"unproven,omitempty"`
 	// Subnet is set if each process has a network namespace.
 	Subnet subnet `json:"subnet,omitzero"`
-	// Ports has each process's first internal port, and Routers has the port of each node's HTTP API.
+	// Ports has each process's first internal port, and Routers has the port of each HTTP API.
 	Ports   map[string]int    `json:"ports"`
 	Routers map[string]int    `json:"routers"`
 	Flags   map[string]string `json:"flags"` // Flags is the Config.Flags of the last run that served.
 }
+
+// joined reports whether the registry and the store are apart from the first node.
+func (l layout) joined() bool { return l.Nodes > 1 || l.LoneRouters > 0 }
+
+func (c Config) joined() bool { return c.Nodes > 1 || c.Routers > 0 }
 
 func layoutPath(dir string) string { return filepath.Join(dir, "layout.json") }
 
@@ -68,16 +76,19 @@ func (l *layout) reshape(cfg Config) error {
 	switch {
 	case !l.Served:
 		l.Stores = 0
-	case l.Nodes > 1 && cfg.Nodes == 1:
+	case l.Nodes == 1 && l.joined() && !cfg.joined():
+		return fmt.Errorf("%s was made with --routers, and one node without any keeps its data in another form: %s", cfg.Dir, remedy)
+	case l.joined() && !cfg.joined():
 		return fmt.Errorf("%s was made with --nodes %d, and one node keeps its data in another form than several: %s", cfg.Dir, l.Nodes, remedy)
 	case l.Store != cfg.Store:
 		return fmt.Errorf("%s was made with --store=%q, which holds its checkpoints: %s", cfg.Dir, l.Store, remedy)
-	case l.Nodes > 1 && l.Subnet.IsValid() != cfg.Netns:
+	case l.joined() && l.Subnet.IsValid() != cfg.Netns:
 		return fmt.Errorf("%s was made with --netns=%t, which decided its members' addresses: %s", cfg.Dir, !cfg.Netns, remedy)
 	}
 	l.Nodes = cfg.Nodes
+	l.LoneRouters = cfg.Routers
 	l.Store = cfg.Store
-	if l.Nodes > 1 && l.Store == "" {
+	if l.joined() && l.Store == "" {
 		l.Stores = max(l.Stores, minStores, l.Nodes) // The number never falls, because any server may hold packs.
 	}
 	if !cfg.Netns {
@@ -99,7 +110,7 @@ func (m slot) ports() int {
 	return map[string]int{RoleNode: 1, RoleRegistry: 2, RoleStore: seaweed.Ports}[m.role]
 }
 
-// slots lists the layout's processes: the nodes, then the registry members, then the store servers.
+// slots lists the layout's processes: the nodes, the registry members, the store servers and the routers, in that order.
 func (l layout) slots() (all []slot) {
 	add := func(role string, count int) {
 		for n := range count {
@@ -107,10 +118,11 @@ func (l layout) slots() (all []slot) {
 		}
 	}
 	add(RoleNode, l.Nodes)
-	if l.Nodes > 1 {
+	if l.joined() {
 		add(RoleRegistry, registryMembers)
 	}
 	add(RoleStore, l.Stores)
+	add(RoleRouter, l.LoneRouters)
 	return all
 }
 
@@ -143,7 +155,11 @@ func (l layout) process(cfg Config, m slot) Process {
 		Addr: l.addr(m, port),
 	}
 	add := func(args ...string) { p.Argv = append(p.Argv, args...) }
-	add(cfg.Program, m.role, "--name", p.Name, "--dir", p.Dir, "--secret-file", SecretPath(cfg.Dir), "--cluster-dir", cfg.Dir)
+	add(cfg.Program, m.role, "--name", p.Name)
+	if m.role != RoleRouter {
+		add("--dir", p.Dir)
+	}
+	add("--secret-file", SecretPath(cfg.Dir), "--cluster-dir", cfg.Dir)
 	if l.Subnet.IsValid() {
 		p.Netns = l.Subnet.namespace(m)
 		add("--netns", p.Netns)
@@ -154,8 +170,9 @@ func (l layout) process(cfg Config, m slot) Process {
 		add("--members", membersFlag)
 		return p
 	}
-	// The node and the store server with the same number count as being on one machine.
-	add("--host", l.host(m), "--port", strconv.Itoa(port), "--machine", fmt.Sprint("machine-", m.n))
+	if m.role != RoleRouter { // The node and the store server with the same number count as being on one machine.
+		add("--host", l.host(m), "--port", strconv.Itoa(port), "--machine", fmt.Sprint("machine-", m.n))
+	}
 	if joinFlag != "" {
 		add("--join", joinFlag)
 	}
@@ -174,10 +191,16 @@ func (l layout) process(cfg Config, m slot) Process {
 	if l.Store != "" {
 		add("--store", l.Store)
 	}
-	if l.Nodes > 1 {
+	switch {
+	case m.role == RoleRouter:
+		p.Addr = listen
+		add(cfg.RouterArgs...)
+	case l.Nodes > 1:
 		add("--local-nodes", strconv.Itoa(l.Nodes))
+		fallthrough
+	default:
+		add(cfg.NodeArgs...)
 	}
-	add(cfg.NodeArgs...)
 	p.Router = "http://" + listen
 	if p.certificate() != "" {
 		p.Router = "https://" + listen

@@ -38,9 +38,9 @@ func (s subnet) at(last int) netip.Addr {
 	return netip.AddrFrom4(a)
 }
 
-// addr returns a process's address. Registry members begin at .2, nodes at .11 and store servers at .111.
+// addr returns a process's address. Registry members begin at .2, nodes at .11, store servers at .111 and routers at .211.
 func (s subnet) addr(m slot) netip.Addr {
-	offsets := map[string]int{RoleRegistry: 1, RoleNode: 10, RoleStore: 10 + maxNodes}
+	offsets := map[string]int{RoleRegistry: 1, RoleNode: 10, RoleStore: 10 + maxNodes, RoleRouter: 10 + 2*maxNodes}
 	return s.at(offsets[m.role] + m.n)
 }
 
@@ -49,7 +49,7 @@ func (s subnet) id() string              { return fmt.Sprintf("%x", s.Addr().AsS
 func (s subnet) name() string            { return "subnet/" + s.id() }
 func (s subnet) bridge() string          { return "torpor-" + s.id() }
 func (s subnet) namespace(m slot) string { return s.bridge() + "-" + m.name() }
-func (s subnet) veth(m slot) string      { return fmt.Sprintf("tp%s-%c%d", s.id(), m.role[0], m.n) }
+func (s subnet) veth(m slot) string      { return fmt.Sprintf("tp%s-%.2s%d", s.id(), m.role, m.n) }
 
 // assignSubnet claims the subnet that l remembers, or picks one that no route of this machine touches.
 func (l *layout) assignSubnet(c *claims) error {

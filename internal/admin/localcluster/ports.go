@@ -96,7 +96,8 @@ func (c *claims) pickPorts(count int) (int, error) {
 	return 0, errors.New("found no free ports: check this process's limit on open files")
 }
 
-// assignPorts claims the ports that l remembers, and picks the rest. Routers begin at firstRouter, unless that is 0.
+// assignPorts claims the ports that l remembers, and picks the rest. The APIs' ports begin at firstRouter, unless that is 0.
+// The processes that only route have the first of those.
 func (l *layout) assignPorts(c *claims, firstRouter int) error {
 	assign := func(port, count int, mayMove bool) (int, error) {
 		if port == 0 {
@@ -112,8 +113,11 @@ func (l *layout) assignPorts(c *claims, firstRouter int) error {
 		}
 		return port, err
 	}
-	for n := range l.Nodes {
-		name := slot{RoleNode, n + 1}.name()
+	for n := range l.LoneRouters + l.Nodes {
+		name := slot{RoleRouter, n + 1}.name()
+		if n >= l.LoneRouters {
+			name = slot{RoleNode, n - l.LoneRouters + 1}.name()
+		}
 		port := l.Routers[name]
 		if firstRouter != 0 {
 			port = firstRouter + n
@@ -125,6 +129,9 @@ func (l *layout) assignPorts(c *claims, firstRouter int) error {
 		l.Routers[name] = port
 	}
 	for _, m := range l.slots() {
+		if m.role == RoleRouter {
+			continue
+		}
 		// Nodes and store servers announce their addresses, so they can move.
 		port, err := assign(l.Ports[m.name()], m.ports(), m.role != RoleRegistry)
 		if err != nil {

@@ -83,7 +83,8 @@ func (p Process) livePID() int {
 		return pid
 	}
 	cmdline, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.PID))
-	if string(cmdline) == strings.Join(p.Argv, "\x00")+"\x00" {
+	_, args, _ := strings.Cut(string(cmdline), "\x00") // SetProgram may have changed the first.
+	if len(p.Argv) > 0 && args == strings.Join(p.Argv[1:], "\x00")+"\x00" {
 		return p.PID
 	}
 	return 0
@@ -151,11 +152,11 @@ func tail(path string) string {
 	return "    " + strings.Join(lines[max(0, len(lines)-maxLines):], "\n    ")
 }
 
-// serves reports whether a node is healthy, or another process accepts connections.
+// serves reports whether a node or a router is healthy, or another process accepts connections.
 func (p Process) serves(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if p.Role == RoleNode {
+	if p.Router != "" {
 		c := p.Client("")
 		defer c.HTTP.CloseIdleConnections()
 		return c.Healthy(ctx) == nil

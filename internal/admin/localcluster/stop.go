@@ -49,8 +49,11 @@ func (r *run) clearTheWay() {
 	r.restartIfNeeded(RoleStore, minStores-1)
 }
 
-// stopServer stops a store server or a registry member.
+// stopServer stops a router, a store server or a registry member.
 func (r *run) stopServer(p Process) error {
+	if p.Role == RoleRouter {
+		return r.stopRouter(p)
+	}
 	if p.Role == RoleStore {
 		defer seaweed.RemoveSockets(p.Addr)
 	}

@@ -19,15 +19,17 @@ const startTimeout = 5 * time.Minute
 
 // Config describes a cluster for Up.
 type Config struct {
-	Program  string // Program is the absolute path of the torpor program.
-	Dir      string // Dir is the absolute path of the cluster's folder.
-	Nodes    int
-	Port     int               // Port is the first router's, and the others follow it. With 0, free ports are picked.
-	Netns    bool              // Netns gives each process a network namespace of its own.
-	Store    string            // Store is a folder or a bucket to use instead of store servers.
-	Zones    int               // Zones is how many zones the store servers are dealt out among, or 0 for none.
-	NodeArgs []string          // NodeArgs are more flags for `torpor node`.
-	Flags    map[string]string // Flags are saved, for LastFlags to return.
+	Program    string // Program is the absolute path of the torpor program.
+	Dir        string // Dir is the absolute path of the cluster's folder.
+	Nodes      int
+	Routers    int               // Routers is how many processes only route.
+	Port       int               // Port is the first router's, and the others follow it. With 0, free ports are picked.
+	Netns      bool              // Netns gives each process a network namespace of its own.
+	Store      string            // Store is a folder or a bucket to use instead of store servers.
+	Zones      int               // Zones is how many zones the store servers are dealt out among, or 0 for none.
+	NodeArgs   []string          // NodeArgs are more flags for `torpor node`.
+	RouterArgs []string          // RouterArgs are more flags for `torpor router`.
+	Flags      map[string]string // Flags are saved, for LastFlags to return.
 	// Disposable is set for the cluster of a test or a benchmark. A node that is slow to stop is then told to give up, and later killed.
 	Disposable bool
 	// GiveUp is closed when a stop is to wait no longer for guests that hang, or that cannot be saved.
@@ -69,8 +71,10 @@ func Up(ctx context.Context, cfg Config) error {
 	switch {
 	case cfg.Nodes < 1 || cfg.Nodes > maxNodes:
 		return fmt.Errorf("--nodes must be from 1 to %d", maxNodes)
-	case cfg.Port < 0 || cfg.Port+cfg.Nodes-1 > maxPort:
-		return fmt.Errorf("--port must be from 1 to %d, or 0 for free ports", maxPort-cfg.Nodes+1)
+	case cfg.Routers < 0 || cfg.Routers > maxRouters:
+		return fmt.Errorf("--routers must be from 0 to %d", maxRouters)
+	case cfg.Port < 0 || cfg.Port+cfg.Routers+cfg.Nodes-1 > maxPort:
+		return fmt.Errorf("--port must be from 1 to %d, or 0 for free ports", maxPort-cfg.Routers-cfg.Nodes+1)
 	}
 	lock, err := LockDir(cfg.Dir)
 	if err != nil {
@@ -191,7 +195,7 @@ func (r *run) saveLayout() error {
 	return writeJSON(layoutPath(r.Dir), r.layout)
 }
 
-// start starts the registry, the store and the nodes, in that order. Once every node sees all the others, it writes cluster.json.
+// start starts the registry, the store, the nodes and the routers, in that order. Once each sees every node, it writes cluster.json.
 func (r *run) start(ctx context.Context, token string) error {
 	info := Info{Token: token, Processes: r.processes, Host: loopback, PID: os.Getpid()}
 	if r.Netns {
@@ -208,7 +212,7 @@ func (r *run) start(ctx context.Context, token string) error {
 	if err := r.startStoreAndCatchUp(ctx, starting); err != nil {
 		return err
 	}
-	if r.Nodes > 1 && !r.layout.Served {
+	if r.joined() && !r.layout.Served {
 		if err := r.Found(starting, r.Config, r.keys, r.processes); err != nil {
 			return fmt.Errorf("found the cluster: %w", err)
 		}
@@ -216,10 +220,15 @@ func (r *run) start(ctx context.Context, token string) error {
 	if err := r.startRole(starting, RoleNode); err != nil {
 		return err
 	}
-	for _, p := range info.Role(RoleNode) {
+	if err := r.startRole(starting, RoleRouter); err != nil {
+		return err
+	}
+	for _, p := range slices.Concat(info.Role(RoleNode), info.Role(RoleRouter)) {
 		if err := r.await(starting, p, func() bool { return countNodes(starting, p, token) == r.Nodes }); err != nil {
 			return err
 		}
+	}
+	for _, p := range info.Doors() {
 		info.Routers = append(info.Routers, p.Router)
 	}
 	r.layout.Served = true
@@ -295,7 +304,7 @@ func countNodes(ctx context.Context, node Process, token string) int {
 
 func (r *run) reportDeath(ctx context.Context, p Process, c *child) {
 	<-c.exited
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && (p.Role != RoleRouter || len(p.generations()) == 0) { // A router may have been replaced.
 		r.Log.Warn("a process has ended; its argv in cluster.json starts it again", "process", p.Name, "error", c.err, "log", p.Log())
 	}
 }

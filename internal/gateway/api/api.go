@@ -92,6 +92,8 @@ type Config struct {
 	MayStop func(ctx context.Context, machine, zone string) ([]actor.Member, []string, error)
 	// CheckCopies says why not, unless a census that begins now finds every pack with all its copies.
 	CheckCopies func(context.Context) error
+	// DialNode is set in a router that is no node's. It returns a connection to some node's API, for the calls in nodeCalls.
+	DialNode func(context.Context) (net.Conn, error)
 	// WhyNotReady says why a load balancer should use another node. It is empty if this one is ready.
 	WhyNotReady func() string
 	Metrics     *metrics.Metrics
@@ -255,6 +257,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer stop()
 	r = admitted
+	if s.needsAnotherNode(r) {
+		s.fail(w, r, s.passToNode(w, r))
+		return
+	}
 	if w, err = s.withRevision(w, r); err != nil {
 		s.fail(w, r, err)
 		return

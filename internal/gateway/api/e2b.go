@@ -9,6 +9,9 @@ import (
 
 // newE2B returns the server of E2B's API. It shares this API's listener, tokens and memory budget.
 func (s *server) newE2B() *e2b.Server {
+	if s.DialNode != nil {
+		s.E2BBuilds.AtNode = s.passToNode
+	}
 	return e2b.New(e2b.Config{
 		Tokens:      s.Tokens,
 		Vault:       s.Vault,

@@ -35,6 +35,8 @@ type Builds struct {
 	// Lifetime ends the builds, and Self is the node that runs them.
 	Lifetime context.Context
 	Self     actor.Holder
+	// AtNode is set in a router that is no node's. It passes the start of a build to a node, whose lease then shows that it goes on.
+	AtNode func(http.ResponseWriter, *http.Request) error
 }
 
 const (
@@ -200,6 +202,9 @@ func (s *Server) receiveUpload(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) startBuild(w http.ResponseWriter, r *http.Request) error {
+	if s.Builds.AtNode != nil {
+		return s.Builds.AtNode(w, r)
+	}
 	var t e2bplan.Template
 	if err := decode(r, &t); err != nil {
 		return err

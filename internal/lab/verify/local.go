@@ -67,6 +67,7 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 		Netns:   true,
 		Args: []string{
 			"--deny-egress", "0.0.0.0/0,::/0", // The guests reach only the witness, whose address they are given outright.
+			"--routers", strconv.Itoa(cfg.LoneRouters),
 			"--lease", cfg.Lease.String(),
 			"--checkpoint-every", cfg.CheckpointEvery.String(),
 			"--node-memory", "1GiB",
@@ -79,6 +80,11 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 		return err
 	}
 	defer func() { err = errors.Join(err, running.Stop()) }()
+	if cfg.BeforeLoad != nil {
+		if err := cfg.BeforeLoad(starting, running); err != nil {
+			return err
+		}
+	}
 
 	info := running.Info()
 	target := Target{Routers: info.Routers, Token: info.Token, Witness: net.JoinHostPort(info.Host, "0"), Skew: 250 * time.Millisecond}

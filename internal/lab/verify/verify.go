@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/lab/checker"
 	"github.com/torpor-dev/torpor/internal/lab/verify/chain"
 	"github.com/torpor-dev/torpor/internal/lab/verify/clients"
@@ -37,6 +38,11 @@ const pairBallast = 80
 
 // Config describes a run.
 type Config struct {
+	// LoneRouters is how many processes of a local cluster only route. The load then goes through those.
+	LoneRouters int
+	// BeforeLoad, if it is set, is given a local cluster as soon as that serves.
+	BeforeLoad func(context.Context, *localcluster.Running) error
+
 	Bin    string // the folder of torpor and verify-guest
 	Dir    string // for the history, and the cluster if one is started
 	Actors int

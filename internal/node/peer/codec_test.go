@@ -156,6 +156,11 @@ func TestEveryFieldTravels(t *testing.T) {
 		OverviewQuestion.check(t),
 		ShortageQuestion.check(t),
 		WakesQuestion.check(t),
+		SteadyQuestion.check(t),
+		PrepareQuestion.check(t),
+		RouterNotice.check(t),
+		RoutersQuestion.check(t),
+		checkArgument[bool](t, "tunnel"),
 	}
 	for i := range calls.Len() {
 		if name := string(calls.Get(i).Name()); !slices.Contains(checked, name) {

@@ -49,6 +49,9 @@ type Key = pack.Key
 
 // Config configures an Engine. It is the same for all the actors of a node.
 type Config struct {
+	// OnlyReads is set for an engine whose images are never changed. It needs no Dir, and must have no CacheBytes.
+	OnlyReads bool
+
 	Store      store.Store
 	Key        *Key
 	Dir        string // Dir holds the disk cache, and the unsaved pages that do not fit in RAM.
@@ -107,7 +110,7 @@ type Engine struct {
 // NewEngine returns an engine, which reuses the disk cache that an earlier run left in cfg.Dir. Only one engine may use
 // that folder.
 func NewEngine(cfg Config) (*Engine, error) {
-	if cfg.Store == nil || cfg.Key == nil || cfg.Dir == "" {
+	if cfg.Store == nil || cfg.Key == nil || cfg.Dir == "" && !cfg.OnlyReads {
 		return nil, errors.New("a checkpoint engine needs a store, a key and a folder")
 	}
 	log := cmp.Or(cfg.Log, slog.Default())
@@ -117,12 +120,15 @@ func NewEngine(cfg Config) (*Engine, error) {
 		sweepMemory = fetch.SweepMemory(memory)
 	}
 	half := (memory - PackMemory(memory) - sweepMemory) / 2
-	spill := filepath.Join(cfg.Dir, "spill")
-	if err := errors.Join(os.RemoveAll(spill), os.MkdirAll(spill, 0o700)); err != nil {
-		log.Warn("unsaved pages have nowhere to spill", "error", err)
+	var spill, packs string
+	if !cfg.OnlyReads {
+		spill, packs = filepath.Join(cfg.Dir, "spill"), filepath.Join(cfg.Dir, "packs")
+		if err := errors.Join(os.RemoveAll(spill), os.MkdirAll(spill, 0o700)); err != nil {
+			log.Warn("unsaved pages have nowhere to spill", "error", err)
+		}
 	}
 	warm := cmp.Or(cfg.Warm, &pagecache.Budget{Limit: defaultMemory})
-	disk := cache.OpenDisk(filepath.Join(cfg.Dir, "packs"), cfg.CacheBytes, warm, log)
+	disk := cache.OpenDisk(packs, cfg.CacheBytes, warm, log)
 	e := &Engine{
 		reader:   fetch.NewReader(cfg.Store, cfg.Key, cache.NewRAM(half), disk),
 		unsaved:  &overlay.Pool{Dir: spill, Limit: half, Warm: warm, Yield: disk.Yield, Log: log},

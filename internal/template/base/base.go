@@ -121,7 +121,9 @@ type Maker struct {
 	Bin string
 	// Build makes and publishes a template. Of two that build one name, the second gets actor.Conflict.
 	Build func(ctx context.Context, name string, spec actor.Spec, tar io.Reader) (actor.Template, error)
-	Log   *slog.Logger
+	// Elsewhere, if it is set, does the work of Make in another process. Build and Run are then not needed.
+	Elsewhere func(ctx context.Context, name string) error
+	Log       *slog.Logger
 
 	// requests hands a template's current build to each caller of Make. The first to receive it starts that build.
 	requests map[string]chan *build
@@ -240,6 +242,9 @@ func (m *Maker) IsMissing(template string, err error) bool {
 // Make returns once the template has been made. If ctx ends first, the build goes on, and the error is
 // actor.NotDelivered.
 func (m *Maker) Make(ctx context.Context, name string) error {
+	if m.Elsewhere != nil {
+		return m.Elsewhere(ctx, name)
+	}
 	var b *build
 	select {
 	case b = <-m.builds(name):

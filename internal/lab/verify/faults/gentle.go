@@ -89,8 +89,9 @@ func rolling() []round {
 
 // awaitReady returns as soon as an operator would be told to go on.
 func (in *Injector) awaitReady(ctx context.Context) error {
-	routers := in.Cluster.Info().Routers
-	return in.torpor(ctx, routers[0], "ready", "--wait", recoveryTimeout.String(), "--nodes", strconv.Itoa(len(routers)))
+	info := in.Cluster.Info()
+	nodes := len(info.Role(localcluster.RoleNode))
+	return in.torpor(ctx, info.Routers[0], "ready", "--wait", recoveryTimeout.String(), "--nodes", strconv.Itoa(nodes))
 }
 
 // torpor runs a torpor command against a router.

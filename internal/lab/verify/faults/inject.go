@@ -343,7 +343,7 @@ func (in *Injector) awaitNodes(ctx context.Context) error {
 		defer c.HTTP.CloseIdleConnections()
 		for {
 			nodes, err := c.Nodes(ctx)
-			if len(nodes) == len(routers) {
+			if len(nodes) == len(in.Cluster.Info().Role(localcluster.RoleNode)) {
 				break
 			}
 			wait.Sleep(ctx, 100*time.Millisecond)

@@ -3205,6 +3205,66 @@ func (x *Relay) GetUid() []byte {
 	return nil
 }
 
+type Prepare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Template      string                 `protobuf:"bytes,1,opt,name=template" json:"template,omitempty"`
+	Copy          bool                   `protobuf:"varint,2,opt,name=copy" json:"copy,omitempty"`
+	Tenant        string                 `protobuf:"bytes,3,opt,name=tenant" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prepare) Reset() {
+	*x = Prepare{}
+	mi := &file_peer_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prepare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prepare) ProtoMessage() {}
+
+func (x *Prepare) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
+func (*Prepare) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Prepare) GetTemplate() string {
+	if x != nil {
+		return x.Template
+	}
+	return ""
+}
+
+func (x *Prepare) GetCopy() bool {
+	if x != nil {
+		return x.Copy
+	}
+	return false
+}
+
+func (x *Prepare) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type ID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Value         string                 `protobuf:"bytes,1,opt,name=value" json:"value,omitempty"`
@@ -3214,7 +3274,7 @@ type ID struct {
 
 func (x *ID) Reset() {
 	*x = ID{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3286,7 @@ func (x *ID) String() string {
 func (*ID) ProtoMessage() {}
 
 func (x *ID) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3299,7 @@ func (x *ID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ID.ProtoReflect.Descriptor instead.
 func (*ID) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ID) GetValue() string {
@@ -3263,7 +3323,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3335,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3348,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Holding) GetId() string {
@@ -3342,7 +3402,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3414,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3427,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Sample) GetValue() uint32 {
@@ -3386,7 +3446,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3458,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3471,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Histogram) GetValue() map[uint32]int64 {
@@ -3438,7 +3498,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3510,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3523,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Report) GetNodeOverview() *NodeOverview {
@@ -3547,7 +3607,7 @@ type NodeOverview struct {
 
 func (x *NodeOverview) Reset() {
 	*x = NodeOverview{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3619,7 @@ func (x *NodeOverview) String() string {
 func (*NodeOverview) ProtoMessage() {}
 
 func (x *NodeOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3632,7 @@ func (x *NodeOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeOverview.ProtoReflect.Descriptor instead.
 func (*NodeOverview) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeOverview) GetName() string {
@@ -3657,7 +3717,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3729,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3742,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Mailbox) GetId() string {
@@ -3725,7 +3785,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3797,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3810,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Refusals) GetCode() string {
@@ -3793,7 +3853,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3865,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3878,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Rollback) GetId() string {
@@ -3860,7 +3920,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3932,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3945,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Copy) GetUid() []byte {
@@ -3919,7 +3979,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +3991,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4004,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Worker) GetId() string {
@@ -3979,7 +4039,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4051,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4064,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Overview) GetAge() int64 {
@@ -4093,7 +4153,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4165,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4178,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Census) GetRegistered() int64 {
@@ -4189,7 +4249,7 @@ type Wakes struct {
 
 func (x *Wakes) Reset() {
 	*x = Wakes{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4261,7 @@ func (x *Wakes) String() string {
 func (*Wakes) ProtoMessage() {}
 
 func (x *Wakes) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4274,7 @@ func (x *Wakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wakes.ProtoReflect.Descriptor instead.
 func (*Wakes) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Wakes) GetFrom() string {
@@ -4257,7 +4317,7 @@ type Queues struct {
 
 func (x *Queues) Reset() {
 	*x = Queues{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4269,7 +4329,7 @@ func (x *Queues) String() string {
 func (*Queues) ProtoMessage() {}
 
 func (x *Queues) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4282,7 +4342,7 @@ func (x *Queues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Queues.ProtoReflect.Descriptor instead.
 func (*Queues) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Queues) GetHeld() int64 {
@@ -4329,7 +4389,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4401,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4414,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Member) GetRole() string {
@@ -4413,6 +4473,50 @@ func (x *Member) GetFormat() int64 {
 	return 0
 }
 
+type MemberList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Value         []*Member              `protobuf:"bytes,1,rep,name=value" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberList) Reset() {
+	*x = MemberList{}
+	mi := &file_peer_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberList) ProtoMessage() {}
+
+func (x *MemberList) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
+func (*MemberList) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *MemberList) GetValue() []*Member {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type ShortageQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Volumes       []int64                `protobuf:"varint,1,rep,packed,name=volumes" json:"volumes,omitempty"`
@@ -4427,7 +4531,7 @@ type ShortageQuery struct {
 
 func (x *ShortageQuery) Reset() {
 	*x = ShortageQuery{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4543,7 @@ func (x *ShortageQuery) String() string {
 func (*ShortageQuery) ProtoMessage() {}
 
 func (x *ShortageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4556,7 @@ func (x *ShortageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortageQuery.ProtoReflect.Descriptor instead.
 func (*ShortageQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShortageQuery) GetVolumes() []int64 {
@@ -4508,7 +4612,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4624,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4533,7 +4637,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Shortage) GetShort() []*ShortVolume {
@@ -4568,7 +4672,7 @@ type ShortVolume struct {
 
 func (x *ShortVolume) Reset() {
 	*x = ShortVolume{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4684,7 @@ func (x *ShortVolume) String() string {
 func (*ShortVolume) ProtoMessage() {}
 
 func (x *ShortVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4697,7 @@ func (x *ShortVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortVolume.ProtoReflect.Descriptor instead.
 func (*ShortVolume) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShortVolume) GetVolume() int64 {
@@ -4626,7 +4730,7 @@ type UID struct {
 
 func (x *UID) Reset() {
 	*x = UID{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4638,7 +4742,7 @@ func (x *UID) String() string {
 func (*UID) ProtoMessage() {}
 
 func (x *UID) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4651,7 +4755,7 @@ func (x *UID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UID.ProtoReflect.Descriptor instead.
 func (*UID) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *UID) GetValue() []byte {
@@ -4670,7 +4774,7 @@ type WakeTimesList struct {
 
 func (x *WakeTimesList) Reset() {
 	*x = WakeTimesList{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4786,7 @@ func (x *WakeTimesList) String() string {
 func (*WakeTimesList) ProtoMessage() {}
 
 func (x *WakeTimesList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +4799,7 @@ func (x *WakeTimesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTimesList.ProtoReflect.Descriptor instead.
 func (*WakeTimesList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WakeTimesList) GetValue() []*WakeTimes {
@@ -4720,7 +4824,7 @@ type WakeTimes struct {
 
 func (x *WakeTimes) Reset() {
 	*x = WakeTimes{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4732,7 +4836,7 @@ func (x *WakeTimes) String() string {
 func (*WakeTimes) ProtoMessage() {}
 
 func (x *WakeTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4745,7 +4849,7 @@ func (x *WakeTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTimes.ProtoReflect.Descriptor instead.
 func (*WakeTimes) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WakeTimes) GetAt() []byte {
@@ -5076,7 +5180,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05store\x18\x02 \x01(\bR\x05store\"F\n" +
 	"\x05Relay\x12+\n" +
 	"\x06holder\x18\x01 \x01(\v2\x13.torpor.peer.HolderR\x06holder\x12\x10\n" +
-	"\x03uid\x18\x02 \x01(\fR\x03uid\"\x1a\n" +
+	"\x03uid\x18\x02 \x01(\fR\x03uid\"Q\n" +
+	"\aPrepare\x12\x1a\n" +
+	"\btemplate\x18\x01 \x01(\tR\btemplate\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\bR\x04copy\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"\x1a\n" +
 	"\x02ID\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\"\xa6\x01\n" +
 	"\aHolding\x12\x0e\n" +
@@ -5179,7 +5287,10 @@ const file_peer_proto_rawDesc = "" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04free\x18\a \x01(\x03R\x04free\x12\x16\n" +
-	"\x06format\x18\b \x01(\x03R\x06format\"\xa2\x01\n" +
+	"\x06format\x18\b \x01(\x03R\x06format\"7\n" +
+	"\n" +
+	"MemberList\x12)\n" +
+	"\x05value\x18\x01 \x03(\v2\x13.torpor.peer.MemberR\x05value\"\xa2\x01\n" +
 	"\rShortageQuery\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\x03R\avolumes\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\x04R\tplacement\x12\x12\n" +
@@ -5206,7 +5317,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05queue\x18\x04 \x01(\x01R\x05queue\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x01R\x05lease\x12\x18\n" +
 	"\arestore\x18\x06 \x01(\x01R\arestore\x12\x14\n" +
-	"\x05actor\x18\a \x01(\x01R\x05actor2\xd9\x06\n" +
+	"\x05actor\x18\a \x01(\x01R\x05actor2\xde\b\n" +
 	"\x04Node\x123\n" +
 	"\x05serve\x12\x14.torpor.peer.Attempt\x1a\x12.torpor.peer.Event0\x01\x12/\n" +
 	"\x04drop\x12\x11.torpor.peer.Drop\x1a\x14.torpor.peer.Nothing\x127\n" +
@@ -5223,7 +5334,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x06report\x12\x13.torpor.peer.Sample\x1a\x13.torpor.peer.Report\x124\n" +
 	"\boverview\x12\x11.torpor.peer.Flag\x1a\x15.torpor.peer.Overview\x12=\n" +
 	"\bshortage\x12\x1a.torpor.peer.ShortageQuery\x1a\x15.torpor.peer.Shortage\x125\n" +
-	"\x05wakes\x12\x10.torpor.peer.UID\x1a\x1a.torpor.peer.WakeTimesListB?Z6github.com/torpor-dev/torpor/internal/node/peer/peerpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x05wakes\x12\x10.torpor.peer.UID\x1a\x1a.torpor.peer.WakeTimesList\x12.\n" +
+	"\x06steady\x12\x11.torpor.peer.Flag\x1a\x11.torpor.peer.Flag\x122\n" +
+	"\aprepare\x12\x14.torpor.peer.Prepare\x1a\x11.torpor.peer.Flag\x125\n" +
+	"\vnote_router\x12\x13.torpor.peer.Member\x1a\x11.torpor.peer.Flag\x125\n" +
+	"\arouters\x12\x11.torpor.peer.Flag\x1a\x17.torpor.peer.MemberList\x121\n" +
+	"\x06tunnel\x12\x11.torpor.peer.Flag\x1a\x14.torpor.peer.NothingB?Z6github.com/torpor-dev/torpor/internal/node/peer/peerpb\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -5237,7 +5353,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_peer_proto_goTypes = []any{
 	(*Frame)(nil),            // 0: torpor.peer.Frame
 	(*Event)(nil),            // 1: torpor.peer.Event
@@ -5283,31 +5399,33 @@ var file_peer_proto_goTypes = []any{
 	(*Progress)(nil),         // 41: torpor.peer.Progress
 	(*Reach)(nil),            // 42: torpor.peer.Reach
 	(*Relay)(nil),            // 43: torpor.peer.Relay
-	(*ID)(nil),               // 44: torpor.peer.ID
-	(*Holding)(nil),          // 45: torpor.peer.Holding
-	(*Sample)(nil),           // 46: torpor.peer.Sample
-	(*Histogram)(nil),        // 47: torpor.peer.Histogram
-	(*Report)(nil),           // 48: torpor.peer.Report
-	(*NodeOverview)(nil),     // 49: torpor.peer.NodeOverview
-	(*Mailbox)(nil),          // 50: torpor.peer.Mailbox
-	(*Refusals)(nil),         // 51: torpor.peer.Refusals
-	(*Rollback)(nil),         // 52: torpor.peer.Rollback
-	(*Copy)(nil),             // 53: torpor.peer.Copy
-	(*Worker)(nil),           // 54: torpor.peer.Worker
-	(*Overview)(nil),         // 55: torpor.peer.Overview
-	(*Census)(nil),           // 56: torpor.peer.Census
-	(*Wakes)(nil),            // 57: torpor.peer.Wakes
-	(*Queues)(nil),           // 58: torpor.peer.Queues
-	(*Member)(nil),           // 59: torpor.peer.Member
-	(*ShortageQuery)(nil),    // 60: torpor.peer.ShortageQuery
-	(*Shortage)(nil),         // 61: torpor.peer.Shortage
-	(*ShortVolume)(nil),      // 62: torpor.peer.ShortVolume
-	(*UID)(nil),              // 63: torpor.peer.UID
-	(*WakeTimesList)(nil),    // 64: torpor.peer.WakeTimesList
-	(*WakeTimes)(nil),        // 65: torpor.peer.WakeTimes
-	nil,                      // 66: torpor.peer.Header.ValueEntry
-	nil,                      // 67: torpor.peer.Permits.ValueEntry
-	nil,                      // 68: torpor.peer.Histogram.ValueEntry
+	(*Prepare)(nil),          // 44: torpor.peer.Prepare
+	(*ID)(nil),               // 45: torpor.peer.ID
+	(*Holding)(nil),          // 46: torpor.peer.Holding
+	(*Sample)(nil),           // 47: torpor.peer.Sample
+	(*Histogram)(nil),        // 48: torpor.peer.Histogram
+	(*Report)(nil),           // 49: torpor.peer.Report
+	(*NodeOverview)(nil),     // 50: torpor.peer.NodeOverview
+	(*Mailbox)(nil),          // 51: torpor.peer.Mailbox
+	(*Refusals)(nil),         // 52: torpor.peer.Refusals
+	(*Rollback)(nil),         // 53: torpor.peer.Rollback
+	(*Copy)(nil),             // 54: torpor.peer.Copy
+	(*Worker)(nil),           // 55: torpor.peer.Worker
+	(*Overview)(nil),         // 56: torpor.peer.Overview
+	(*Census)(nil),           // 57: torpor.peer.Census
+	(*Wakes)(nil),            // 58: torpor.peer.Wakes
+	(*Queues)(nil),           // 59: torpor.peer.Queues
+	(*Member)(nil),           // 60: torpor.peer.Member
+	(*MemberList)(nil),       // 61: torpor.peer.MemberList
+	(*ShortageQuery)(nil),    // 62: torpor.peer.ShortageQuery
+	(*Shortage)(nil),         // 63: torpor.peer.Shortage
+	(*ShortVolume)(nil),      // 64: torpor.peer.ShortVolume
+	(*UID)(nil),              // 65: torpor.peer.UID
+	(*WakeTimesList)(nil),    // 66: torpor.peer.WakeTimesList
+	(*WakeTimes)(nil),        // 67: torpor.peer.WakeTimes
+	nil,                      // 68: torpor.peer.Header.ValueEntry
+	nil,                      // 69: torpor.peer.Permits.ValueEntry
+	nil,                      // 70: torpor.peer.Histogram.ValueEntry
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: torpor.peer.Frame.event:type_name -> torpor.peer.Event
@@ -5318,7 +5436,7 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 5: torpor.peer.Event.trailer:type_name -> torpor.peer.Header
 	7,  // 6: torpor.peer.Error.asleep_at:type_name -> torpor.peer.Position
 	8,  // 7: torpor.peer.TurnedBack.ahead:type_name -> torpor.peer.Place
-	66, // 8: torpor.peer.Header.value:type_name -> torpor.peer.Header.ValueEntry
+	68, // 8: torpor.peer.Header.value:type_name -> torpor.peer.Header.ValueEntry
 	10, // 9: torpor.peer.Attempt.record:type_name -> torpor.peer.Record
 	8,  // 10: torpor.peer.Attempt.ahead:type_name -> torpor.peer.Place
 	11, // 11: torpor.peer.Attempt.trace:type_name -> torpor.peer.TraceParent
@@ -5342,7 +5460,7 @@ var file_peer_proto_depIdxs = []int32{
 	25, // 29: torpor.peer.Root.pack:type_name -> torpor.peer.PackID
 	10, // 30: torpor.peer.Prefetch.record:type_name -> torpor.peer.Record
 	33, // 31: torpor.peer.Claims.claims:type_name -> torpor.peer.WorkerClaim
-	67, // 32: torpor.peer.Permits.value:type_name -> torpor.peer.Permits.ValueEntry
+	69, // 32: torpor.peer.Permits.value:type_name -> torpor.peer.Permits.ValueEntry
 	36, // 33: torpor.peer.OutputRange.from:type_name -> torpor.peer.GuestlogPosition
 	37, // 34: torpor.peer.ChunkList.value:type_name -> torpor.peer.Chunk
 	36, // 35: torpor.peer.Chunk.position:type_name -> torpor.peer.GuestlogPosition
@@ -5350,62 +5468,73 @@ var file_peer_proto_depIdxs = []int32{
 	41, // 37: torpor.peer.ProgressList.value:type_name -> torpor.peer.Progress
 	40, // 38: torpor.peer.Relay.holder:type_name -> torpor.peer.Holder
 	40, // 39: torpor.peer.Holding.holder:type_name -> torpor.peer.Holder
-	68, // 40: torpor.peer.Histogram.value:type_name -> torpor.peer.Histogram.ValueEntry
-	49, // 41: torpor.peer.Report.node_overview:type_name -> torpor.peer.NodeOverview
-	50, // 42: torpor.peer.Report.longest:type_name -> torpor.peer.Mailbox
-	47, // 43: torpor.peer.Report.wakes:type_name -> torpor.peer.Histogram
-	51, // 44: torpor.peer.Report.refusals:type_name -> torpor.peer.Refusals
-	52, // 45: torpor.peer.Report.rollbacks:type_name -> torpor.peer.Rollback
-	53, // 46: torpor.peer.Report.copies:type_name -> torpor.peer.Copy
-	54, // 47: torpor.peer.NodeOverview.running:type_name -> torpor.peer.Worker
-	56, // 48: torpor.peer.Overview.actors:type_name -> torpor.peer.Census
-	57, // 49: torpor.peer.Overview.wakes:type_name -> torpor.peer.Wakes
-	58, // 50: torpor.peer.Overview.queues:type_name -> torpor.peer.Queues
-	49, // 51: torpor.peer.Overview.nodes:type_name -> torpor.peer.NodeOverview
-	59, // 52: torpor.peer.Overview.problems:type_name -> torpor.peer.Member
-	51, // 53: torpor.peer.Overview.refusals:type_name -> torpor.peer.Refusals
-	52, // 54: torpor.peer.Overview.rollbacks:type_name -> torpor.peer.Rollback
-	50, // 55: torpor.peer.Queues.longest:type_name -> torpor.peer.Mailbox
-	62, // 56: torpor.peer.Shortage.short:type_name -> torpor.peer.ShortVolume
-	65, // 57: torpor.peer.WakeTimesList.value:type_name -> torpor.peer.WakeTimes
-	5,  // 58: torpor.peer.Header.ValueEntry.value:type_name -> torpor.peer.Texts
-	9,  // 59: torpor.peer.Node.serve:input_type -> torpor.peer.Attempt
-	26, // 60: torpor.peer.Node.drop:input_type -> torpor.peer.Drop
-	29, // 61: torpor.peer.Node.prefetch:input_type -> torpor.peer.Prefetch
-	30, // 62: torpor.peer.Node.drain:input_type -> torpor.peer.Drain
-	28, // 63: torpor.peer.Node.load:input_type -> torpor.peer.Flag
-	31, // 64: torpor.peer.Node.permits:input_type -> torpor.peer.Claims
-	34, // 65: torpor.peer.Node.output:input_type -> torpor.peer.OutputRange
-	38, // 66: torpor.peer.Node.held:input_type -> torpor.peer.Held
-	42, // 67: torpor.peer.Node.reach:input_type -> torpor.peer.Reach
-	43, // 68: torpor.peer.Node.relay:input_type -> torpor.peer.Relay
-	44, // 69: torpor.peer.Node.holding:input_type -> torpor.peer.ID
-	45, // 70: torpor.peer.Node.note_holding:input_type -> torpor.peer.Holding
-	46, // 71: torpor.peer.Node.report:input_type -> torpor.peer.Sample
-	28, // 72: torpor.peer.Node.overview:input_type -> torpor.peer.Flag
-	60, // 73: torpor.peer.Node.shortage:input_type -> torpor.peer.ShortageQuery
-	63, // 74: torpor.peer.Node.wakes:input_type -> torpor.peer.UID
-	1,  // 75: torpor.peer.Node.serve:output_type -> torpor.peer.Event
-	27, // 76: torpor.peer.Node.drop:output_type -> torpor.peer.Nothing
-	27, // 77: torpor.peer.Node.prefetch:output_type -> torpor.peer.Nothing
-	27, // 78: torpor.peer.Node.drain:output_type -> torpor.peer.Nothing
-	2,  // 79: torpor.peer.Node.load:output_type -> torpor.peer.Load
-	32, // 80: torpor.peer.Node.permits:output_type -> torpor.peer.Permits
-	35, // 81: torpor.peer.Node.output:output_type -> torpor.peer.ChunkList
-	39, // 82: torpor.peer.Node.held:output_type -> torpor.peer.ProgressList
-	28, // 83: torpor.peer.Node.reach:output_type -> torpor.peer.Flag
-	28, // 84: torpor.peer.Node.relay:output_type -> torpor.peer.Flag
-	45, // 85: torpor.peer.Node.holding:output_type -> torpor.peer.Holding
-	28, // 86: torpor.peer.Node.note_holding:output_type -> torpor.peer.Flag
-	48, // 87: torpor.peer.Node.report:output_type -> torpor.peer.Report
-	55, // 88: torpor.peer.Node.overview:output_type -> torpor.peer.Overview
-	61, // 89: torpor.peer.Node.shortage:output_type -> torpor.peer.Shortage
-	64, // 90: torpor.peer.Node.wakes:output_type -> torpor.peer.WakeTimesList
-	75, // [75:91] is the sub-list for method output_type
-	59, // [59:75] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	70, // 40: torpor.peer.Histogram.value:type_name -> torpor.peer.Histogram.ValueEntry
+	50, // 41: torpor.peer.Report.node_overview:type_name -> torpor.peer.NodeOverview
+	51, // 42: torpor.peer.Report.longest:type_name -> torpor.peer.Mailbox
+	48, // 43: torpor.peer.Report.wakes:type_name -> torpor.peer.Histogram
+	52, // 44: torpor.peer.Report.refusals:type_name -> torpor.peer.Refusals
+	53, // 45: torpor.peer.Report.rollbacks:type_name -> torpor.peer.Rollback
+	54, // 46: torpor.peer.Report.copies:type_name -> torpor.peer.Copy
+	55, // 47: torpor.peer.NodeOverview.running:type_name -> torpor.peer.Worker
+	57, // 48: torpor.peer.Overview.actors:type_name -> torpor.peer.Census
+	58, // 49: torpor.peer.Overview.wakes:type_name -> torpor.peer.Wakes
+	59, // 50: torpor.peer.Overview.queues:type_name -> torpor.peer.Queues
+	50, // 51: torpor.peer.Overview.nodes:type_name -> torpor.peer.NodeOverview
+	60, // 52: torpor.peer.Overview.problems:type_name -> torpor.peer.Member
+	52, // 53: torpor.peer.Overview.refusals:type_name -> torpor.peer.Refusals
+	53, // 54: torpor.peer.Overview.rollbacks:type_name -> torpor.peer.Rollback
+	51, // 55: torpor.peer.Queues.longest:type_name -> torpor.peer.Mailbox
+	60, // 56: torpor.peer.MemberList.value:type_name -> torpor.peer.Member
+	64, // 57: torpor.peer.Shortage.short:type_name -> torpor.peer.ShortVolume
+	67, // 58: torpor.peer.WakeTimesList.value:type_name -> torpor.peer.WakeTimes
+	5,  // 59: torpor.peer.Header.ValueEntry.value:type_name -> torpor.peer.Texts
+	9,  // 60: torpor.peer.Node.serve:input_type -> torpor.peer.Attempt
+	26, // 61: torpor.peer.Node.drop:input_type -> torpor.peer.Drop
+	29, // 62: torpor.peer.Node.prefetch:input_type -> torpor.peer.Prefetch
+	30, // 63: torpor.peer.Node.drain:input_type -> torpor.peer.Drain
+	28, // 64: torpor.peer.Node.load:input_type -> torpor.peer.Flag
+	31, // 65: torpor.peer.Node.permits:input_type -> torpor.peer.Claims
+	34, // 66: torpor.peer.Node.output:input_type -> torpor.peer.OutputRange
+	38, // 67: torpor.peer.Node.held:input_type -> torpor.peer.Held
+	42, // 68: torpor.peer.Node.reach:input_type -> torpor.peer.Reach
+	43, // 69: torpor.peer.Node.relay:input_type -> torpor.peer.Relay
+	45, // 70: torpor.peer.Node.holding:input_type -> torpor.peer.ID
+	46, // 71: torpor.peer.Node.note_holding:input_type -> torpor.peer.Holding
+	47, // 72: torpor.peer.Node.report:input_type -> torpor.peer.Sample
+	28, // 73: torpor.peer.Node.overview:input_type -> torpor.peer.Flag
+	62, // 74: torpor.peer.Node.shortage:input_type -> torpor.peer.ShortageQuery
+	65, // 75: torpor.peer.Node.wakes:input_type -> torpor.peer.UID
+	28, // 76: torpor.peer.Node.steady:input_type -> torpor.peer.Flag
+	44, // 77: torpor.peer.Node.prepare:input_type -> torpor.peer.Prepare
+	60, // 78: torpor.peer.Node.note_router:input_type -> torpor.peer.Member
+	28, // 79: torpor.peer.Node.routers:input_type -> torpor.peer.Flag
+	28, // 80: torpor.peer.Node.tunnel:input_type -> torpor.peer.Flag
+	1,  // 81: torpor.peer.Node.serve:output_type -> torpor.peer.Event
+	27, // 82: torpor.peer.Node.drop:output_type -> torpor.peer.Nothing
+	27, // 83: torpor.peer.Node.prefetch:output_type -> torpor.peer.Nothing
+	27, // 84: torpor.peer.Node.drain:output_type -> torpor.peer.Nothing
+	2,  // 85: torpor.peer.Node.load:output_type -> torpor.peer.Load
+	32, // 86: torpor.peer.Node.permits:output_type -> torpor.peer.Permits
+	35, // 87: torpor.peer.Node.output:output_type -> torpor.peer.ChunkList
+	39, // 88: torpor.peer.Node.held:output_type -> torpor.peer.ProgressList
+	28, // 89: torpor.peer.Node.reach:output_type -> torpor.peer.Flag
+	28, // 90: torpor.peer.Node.relay:output_type -> torpor.peer.Flag
+	46, // 91: torpor.peer.Node.holding:output_type -> torpor.peer.Holding
+	28, // 92: torpor.peer.Node.note_holding:output_type -> torpor.peer.Flag
+	49, // 93: torpor.peer.Node.report:output_type -> torpor.peer.Report
+	56, // 94: torpor.peer.Node.overview:output_type -> torpor.peer.Overview
+	63, // 95: torpor.peer.Node.shortage:output_type -> torpor.peer.Shortage
+	66, // 96: torpor.peer.Node.wakes:output_type -> torpor.peer.WakeTimesList
+	28, // 97: torpor.peer.Node.steady:output_type -> torpor.peer.Flag
+	28, // 98: torpor.peer.Node.prepare:output_type -> torpor.peer.Flag
+	28, // 99: torpor.peer.Node.note_router:output_type -> torpor.peer.Flag
+	61, // 100: torpor.peer.Node.routers:output_type -> torpor.peer.MemberList
+	27, // 101: torpor.peer.Node.tunnel:output_type -> torpor.peer.Nothing
+	81, // [81:102] is the sub-list for method output_type
+	60, // [60:81] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5419,7 +5548,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
