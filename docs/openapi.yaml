@@ -386,16 +386,7 @@ paths:
                 type: object
                 required: [timers]
                 properties:
-                  timers:
-                    type: array
-                    items:
-                      type: object
-                      required: [name, at, do]
-                      properties:
-                        name: {type: string}
-                        at: {type: string, format: date-time}
-                        do: {type: string, enum: [call, pause, delete, wake]}
-                        failed: {type: integer, description: How often it has been fired in vain.}
+                  timers: {type: array, items: {$ref: "#/components/schemas/Timer"}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/actors/{id}/timers/{name}:
@@ -1235,13 +1226,7 @@ components:
               backup: {type: string, format: date-time}
               last_seq: {$ref: "#/components/schemas/Count"}
               next_seq: {$ref: "#/components/schemas/Count"}
-        lost:
-          type: array
-          items:
-            type: object
-            properties:
-              first_seq: {$ref: "#/components/schemas/Count"}
-              last_seq: {$ref: "#/components/schemas/Count"}
+        lost: {type: array, items: {$ref: "#/components/schemas/SeqRange"}}
         in_part:
           type: array
           description: The requests in whose middle a crash or a rewind has left the guest. It may have finished them since, even if `lost` has them.
@@ -1271,6 +1256,14 @@ components:
               type: array
               description: The earlier checkpoints that a rewind can go back to, the newest first.
               items: {$ref: "#/components/schemas/Count"}
+    Timer:
+      type: object
+      required: [name, at, do]
+      properties:
+        name: {type: string}
+        at: {type: string, format: date-time}
+        do: {type: string, enum: [call, pause, delete, wake]}
+        failed: {type: integer, description: How often it has been fired in vain.}
     SeqRange:
       type: object
       required: [first_seq, last_seq]

@@ -12,10 +12,10 @@ build/staticcheck: third_party/staticcheck/go.mod third_party/staticcheck/go.sum
 	touch $@
 
 # $(call new_files,ENDINGS) lists the files that have one of these endings, but for those from before these checks.
-new_files = $(shell find . \( -name .git -o -name node_modules -o -path ./bin -o -path ./build \) -prune -o -type f -printf '%P\n' | \
+new_files = $(shell find . \( -name .git -o -name node_modules -o -path ./bin -o -path ./build -o -name dist \) -prune -o -type f -printf '%P\n' | \
 	grep -E '\.($(1))$$' | grep -vxFf test/lint/unchecked.txt | sort)
-# Tests and the journal's experiments need no types.
-new_sources = $(shell printf '%s\n' $(call new_files,$(1)) | grep -Ev '^(test|journal)/|/testdata/|[._]test\.')
+# Tests and the journal's experiments need no types, and mk/clients.mk checks those of the clients.
+new_sources = $(shell printf '%s\n' $(call new_files,$(1)) | grep -Ev '^(test|journal|clients)/|/testdata/|[._]test\.')
 JS_TOOLS := test/lint/node_modules
 
 # flake8's rules here are those that ruff has by default.

@@ -1,6 +1,8 @@
 package clients
 
 import (
+	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/torpor-dev/torpor/test/rig"
 )
 
 // A fault is what a link does to one call.
@@ -19,6 +23,12 @@ const (
 	cutAnswer         // The connection is reset after cutAfter bytes of the answer's body.
 	goSilent          // The call has its effect, and then the link carries nothing more, not even a reset.
 	failAsProxy       // The call has its effect, and the client gets a load balancer's 502.
+	endToken          // The answer is lost, and the next attempt is refused, as if the token had ended meanwhile.
+	sayPutBack        // The answer is replaced by the refusal of a cluster that has gone back in time.
+
+	// The faults from here on strike a call before it is passed on.
+	spoilToken
+	holdRequest // The connection is reset, and the call is kept in links.held, to arrive late.
 )
 
 const cutAfter = 100_000
@@ -26,13 +36,16 @@ const cutAfter = 100_000
 // links stand between a client and the routers. They pass each call on once, and can lose its answer.
 type links struct {
 	urls []string
+	held chan *http.Request
+	// meanwhile, if it is set, runs between a call's effect and its fault.
+	meanwhile atomic.Pointer[func()]
 
 	mu      sync.Mutex
-	planned map[string]fault // planned has a fault for the next call whose path ends with the key.
+	planned map[string]fault // planned has a fault for the next call whose method and path end with the key.
 }
 
 func newLinks(t testing.TB) *links {
-	l := &links{planned: map[string]fault{}}
+	l := &links{planned: map[string]fault{}, held: make(chan *http.Request, 1)}
 	for _, router := range cluster.Info().Routers {
 		ended := make(chan struct{})
 		server := httptest.NewServer(&link{links: l, router: router, ended: ended})
@@ -48,21 +61,25 @@ func newLinks(t testing.TB) *links {
 
 // plan has a fault strike the next call of a path that the cluster answers with a success. The test fails if there is none.
 func (l *links) plan(t *testing.T, pathEnd string, f fault) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.planned[pathEnd] = f
+	l.add(pathEnd, f)
 	t.Cleanup(func() {
-		if l.take(pathEnd) != noFault {
+		if l.take(pathEnd, f >= spoilToken) != noFault {
 			t.Errorf("no call of %s met its fault", pathEnd)
 		}
 	})
 }
 
-func (l *links) take(path string) fault {
+func (l *links) add(pathEnd string, f fault) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.planned[pathEnd] = f
+}
+
+func (l *links) take(path string, before bool) fault {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for end, f := range l.planned {
-		if strings.HasSuffix(path, end) {
+		if strings.HasSuffix(path, end) && before == (f >= spoilToken) {
 			delete(l.planned, end)
 			return f
 		}
@@ -87,7 +104,18 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	req, _ := http.NewRequestWithContext(r.Context(), r.Method, l.router+r.RequestURI, r.Body)
 	req.Header = r.Header
+	req.Header.Set("Torpor-Wait", rig.Patience.String()) // On a slow machine, no attempt fails but by a planned fault.
 	req.ContentLength = r.ContentLength
+	call := r.Method + " " + r.URL.Path
+	switch l.take(call, true) {
+	case spoilToken:
+		req.Header.Set("Authorization", "Bearer ended")
+	case holdRequest:
+		body, _ := io.ReadAll(r.Body)
+		req.Body = io.NopCloser(bytes.NewReader(body))
+		l.held <- req.Clone(context.Background())
+		panic(http.ErrAbortHandler)
+	}
 	resp, err := onward.RoundTrip(req)
 	if err != nil {
 		panic(http.ErrAbortHandler)
@@ -95,15 +123,25 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer resp.Body.Close()
 	f := noFault
 	if resp.StatusCode/100 == 2 {
-		f = l.take(r.Method + " " + r.URL.Path)
+		f = l.take(call, false)
 	}
 	if f != noFault && f != cutAnswer {
 		_, _ = io.Copy(io.Discard, resp.Body)
+		if meanwhile := l.meanwhile.Swap(nil); meanwhile != nil {
+			(*meanwhile)()
+		}
 	}
 	var body io.Reader = resp.Body
 	switch f {
 	case loseAnswer:
 		panic(http.ErrAbortHandler)
+	case endToken:
+		l.add(call, spoilToken)
+		panic(http.ErrAbortHandler)
+	case sayPutBack:
+		w.Header().Set("Torpor-Error", "state_lost")
+		http.Error(w, `{"detail": "the cluster has been put back", "put_back": true}`, http.StatusPreconditionFailed)
+		return
 	case failAsProxy:
 		http.Error(w, "bad gateway", http.StatusBadGateway)
 		return

@@ -224,7 +224,7 @@ func TestMCPKeepsToItsTenant(t *testing.T) {
 
 func TestMCPDoesNothingTwiceAndTellsOfACrash(t *testing.T) {
 	links := newLinks(t)
-	h := startHost(t, cluster.Info().Token, links.urls)
+	h := startHost(t, cluster.Info().Token, links.urls[:1])
 	id := h.create()
 	links.plan(t, "/Start", loseAnswer)
 	rig.Equal(t, "the output", h.sh(id, "echo once >>/tmp/file; cat /tmp/file"), "once\n")

@@ -62,7 +62,7 @@ func newID(t testing.TB) string {
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), rig.Patience)
 		defer cancel()
-		actors, _, err := admin().ActorsWithPrefix(ctx, id, "", 100)
+		actors, _, err := admin().ActorsWithPrefix(ctx, id, "", 1000)
 		rig.Check(t, err)
 		for _, a := range actors {
 			rig.Check(t, admin().DeleteActor(ctx, a.ID))

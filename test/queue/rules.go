@@ -72,6 +72,7 @@ var smokeTests = []string{
 var packagesOfOtherFiles = map[string][]string{
 	"Makefile":                   {"cmd/torpor"},
 	"mk/":                        {"cmd/torpor"},
+	"clients/":                   {"test/clients"},
 	"deploy/":                    {"test/ops", "test/release"},
 	"deploy/base/":               {"test/agent"},
 	"deploy/prometheus/":         {"test/monitor"},

@@ -1,0 +1,1 @@
+"""Generates the types and calls of the API, and the blocking client."""

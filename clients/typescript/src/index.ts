@@ -1,0 +1,6 @@
+export { Client, type ClientOptions } from './client.js'
+export { type Actor, AgentError, type Code, RollbackError, TorporError } from './errors.js'
+export type { Content, Entry } from './files.js'
+export type { CommandOptions, Output, Process, Result } from './process.js'
+export type { components, operations, paths } from './schema.js'
+export type { CallOptions, GuestOptions, Session, Timer } from './session.js'

@@ -1,0 +1,90 @@
+// Does what each line of its input says through the TypeScript client, and prints the outcome. See driver_test.go.
+import { createHash } from 'node:crypto'
+import { createReadStream, readFileSync } from 'node:fs'
+import { createInterface } from 'node:readline'
+
+import { AgentError, Client, RollbackError, TorporError } from '@torpor-dev/client'
+
+let client, rollback
+let sessions = {}
+let answers = []
+
+const sum = (data) => createHash('sha256').update(data).digest('hex')
+const result = (r) => ({
+  Exit: r.exitCode ?? -1,
+  TimedOut: r.timedOut,
+  Text: r.stdout.subarray(0, 1000).toString(),
+  Stderr: r.stderr.toString(),
+  Sum: sum(r.stdout),
+})
+
+async function perform({ Op, ID = '', Name, Text, Key, Durable, File, Seconds, Env, PID, URLs }) {
+  switch (Op) {
+    case 'connect':
+      client = new Client({ url: URLs, token: Text, retryForMs: 1000 * Seconds })
+      sessions = {}
+      answers = []
+      return
+    case 'accept put back':
+      sessions = {}
+      return client.acceptPutBack()
+    case 'create':
+      sessions[ID] = await client.create(ID, { template: Name })
+      return
+    case 'new session':
+      delete sessions[ID]
+  }
+  const s = (sessions[ID] ??= client.session(ID))
+  switch (Op) {
+    case 'call': {
+      const answer = await s.call('POST', Name, { body: Text, key: Key, durable: Durable })
+      answers.push(answer)
+      return { Status: answer.status, Text: await answer.text(), Replayed: answer.headers.has('torpor-replayed') }
+    }
+    case 'accept':
+      return s.accept(rollback)
+    case 'fork':
+    case 'snapshot':
+    case 'rewind':
+    case 'remove':
+      return void (await s[Op](Name))
+    case 'pause':
+    case 'reboot':
+    case 'delete':
+    case 'save':
+      return void (await s[Op]())
+    case 'cancel timer':
+      return s.cancelTimer(Name)
+    case 'timers':
+      return { Text: (await s.timers()).map((timer) => timer.name).join(' ') }
+    case 'list':
+      return { Text: (await s.listFiles(Name)).map((e) => `${e.name}:${e.type}:${e.size}`).join(' ') }
+    case 'run':
+      return result(await s.run(Text, { stdin: File && readFileSync(File), cwd: Name, env: Env, timeoutMs: Seconds && 1000 * Seconds }))
+    case 'detach': {
+      const process = await s.start(Text)
+      await process.detach()
+      return { PID: process.pid }
+    }
+    case 'attach':
+      return result(await (await s.attach(PID)).wait())
+    case 'write':
+      return s.writeFile(Name, createReadStream(File))
+    case 'read':
+      return { Sum: sum(await s.readFile(Name)) }
+  }
+}
+
+function failure(e) {
+  const out = { Code: e.code, Detail: e.message, Key: e.key }
+  if (e instanceof RollbackError) {
+    rollback = e
+    return { ...out, Error: 'rollback', Undid: answers.map((answer) => e.undid(answer)) }
+  }
+  if (e instanceof TorporError) return { ...out, Error: e.putBack ? 'put back' : 'refusal' }
+  return { ...out, Error: e instanceof AgentError ? 'agent' : 'input' }
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  console.log(JSON.stringify((await perform(JSON.parse(line)).catch(failure)) ?? {}))
+}
