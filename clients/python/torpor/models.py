@@ -580,7 +580,7 @@ class ListMembersAnswerMissingItem(TypedDict):
 
 
 class ListMembersAnswerMembersItem(TypedDict):
-    role: NotRequired[Literal['registry', 'store', 'node']]
+    role: NotRequired[Literal['registry', 'store', 'node', 'router']]
     name: NotRequired[str]
     addr: NotRequired[str]
     state: NotRequired[Literal['serving', 'leading', 'retiring', 'draining', 'drained', 'filling', 'ignored', 'full', 'down']]

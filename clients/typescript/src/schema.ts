@@ -2677,7 +2677,7 @@ export interface operations {
                         }[];
                         members?: {
                             /** @enum {string} */
-                            role?: "registry" | "store" | "node";
+                            role?: "registry" | "store" | "node" | "router";
                             name?: string;
                             addr?: string;
                             /** @enum {string} */
