@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 )
 
@@ -15,6 +17,8 @@ type Rebooted struct {
 	// Started says whether the new command was seen to listen. If it was not, Problem says why, and the next request tries again.
 	Started bool   `json:"started"`
 	Problem string `json:"problem,omitempty"`
+	// Snapshot is set by Rebase. It names the snapshot of the actor as it was, to which Rewind can take it back.
+	Snapshot string `json:"snapshot,omitempty"`
 }
 
 // Reboot ends an actor's processes, and starts its template's command afresh on the same files and the newest sandbox build.
@@ -34,8 +38,19 @@ func (c *Client) Rescue(ctx context.Context, id string) (Rebooted, error) {
 	return c.reboot(ctx, actorPath(id)+"/reboot?rescue=true")
 }
 
-func (c *Client) reboot(ctx context.Context, path string) (r Rebooted, err error) {
-	resp, err := c.Do(ctx, http.MethodPost, path, http.Header{headerKey: {rand.Text()}}, nil)
+// Rebase is Reboot onto another template. The actor gets that template's files, command and guest agent, but for the paths in keep.
+// If the command does not start on those files, the actor stays as it was, and the error has the code Conflict.
+func (c *Client) Rebase(ctx context.Context, id, template string, keep ...string) (Rebooted, error) {
+	body, _ := json.Marshal(map[string]any{"template": template, "keep": keep}) // Strings always encode.
+	return c.rebootWith(ctx, actorPath(id)+"/reboot", bytes.NewReader(body))
+}
+
+func (c *Client) reboot(ctx context.Context, path string) (Rebooted, error) {
+	return c.rebootWith(ctx, path, nil)
+}
+
+func (c *Client) rebootWith(ctx context.Context, path string, body io.Reader) (r Rebooted, err error) {
+	resp, err := c.Do(ctx, http.MethodPost, path, http.Header{headerKey: {rand.Text()}}, body)
 	if err != nil {
 		return r, err
 	}

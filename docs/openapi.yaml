@@ -208,6 +208,17 @@ paths:
         - {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 128}, description: A repeat does nothing.}
         - {name: rescue, in: query, schema: {type: boolean}, description: Start only the guest agent.}
         - {name: build, in: query, schema: {type: string}, description: "Refuse with 409, unless the actor's memory needs this sandbox build."}
+      requestBody:
+        description: Gives the actor another template. It takes an admin's or a tenant's token.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [template, keep]
+              additionalProperties: false
+              properties:
+                template: {type: string}
+                keep: {type: array, minItems: 1, maxItems: 64, items: {type: string}, description: The absolute paths that the actor keeps.}
       responses:
         "200":
           description: A checkpoint that holds only the files is complete.
@@ -222,6 +233,7 @@ paths:
                   checkpoint: {$ref: "#/components/schemas/Count"}
                   started: {type: boolean, description: The new command was seen to listen.}
                   problem: {type: string, description: Why it was not.}
+                  snapshot: {type: string, description: The snapshot of the actor as it was before it got another template.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/actors/{id}/rewind:

@@ -51,7 +51,7 @@ var examples = map[string][]string{
 	"actor pause":      {"work", "work --drop"},
 	"actor prefetch":   {"work"},
 	"actor resume":     {"work --node node-2"},
-	"actor reboot":     {"work", "work --rescue"},
+	"actor reboot":     {"work", "work --rescue", "work --template app --keep /home/user"},
 	"actor limit":      {"work --memory 4GiB", "work --allow-egress pypi.org:443 --allow-egress files.pythonhosted.org:443"},
 	"build list":       {""},
 	"build actors":     {"old", "96bb70d78b86"},

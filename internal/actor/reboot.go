@@ -19,6 +19,8 @@ type Reboot struct {
 	Hold []byte `json:",omitempty"`
 	// Timers is the snapshot's Template.Timers. The registry has a fallback's, and Timers then has those of them that it has served.
 	Timers []Timer `json:",omitzero"`
+	// Onto, unless it is zero, gives the actor another template.
+	Onto Onto `json:",omitzero"`
 }
 
 // Rewind is the checkpoint that a snapshot or a fallback keeps. Its Epoch is the number that it had as the actor's head.

@@ -78,7 +78,7 @@ func (n *Node) handOverHold(a *localActor) {
 		n.comeBackLocked(a)
 		return
 	}
-	if rec.Hold.IsZero() || a.pause != nil || n.cfg.HandOver == nil {
+	if rec.Hold.IsZero() || a.pause != nil || a.reboot != nil && a.reboot.Reboot.Rebases() || n.cfg.HandOver == nil {
 		return
 	}
 	n.handOvers++

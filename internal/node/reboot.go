@@ -38,7 +38,14 @@ type reboot struct {
 	*saveRequest
 	// decided is set by whichever comes first: the halt, or a refusal.
 	decided atomic.Int32
+	// from is the record that the reboot is for. Only a rebase changes it, in the actor's goroutine and under the node's lock.
+	from actor.Record
+	// snapshot keeps the head that a rebase replaces. It is set once the rebase's save has ended.
+	snapshot ownership.ForkPlan
 }
+
+// Fence returns that of the incarnation which the reboot is for.
+func (rb *reboot) Fence() actor.Fence { return (&peer.Attempt{Record: rb.from}).Fence() }
 
 // These are the values of reboot.decided, once it is set.
 const (
@@ -50,6 +57,9 @@ const (
 func (n *Node) serveReboot(req *queuedRequest) error {
 	if err := n.checkSeries(req.ctx, req); err != nil {
 		return err
+	}
+	if _, can := n.cfg.Runtime.(Rebaser); req.Reboot.Rebases() && !can {
+		return actor.Errorf(actor.Conflict, "this node has no sandboxes, so it cannot change an actor's template")
 	}
 	rb, err := n.acceptReboot(req)
 	if err != nil {
@@ -75,14 +85,16 @@ func (n *Node) acceptReboot(req *queuedRequest) (*reboot, error) {
 	case a.reboot != nil:
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: a.withSaveErrLocked("an earlier reboot was still being saved")}
 	}
-	rb := &reboot{saveRequest: newSaveRequest(a, req)}
+	rb := &reboot{saveRequest: newSaveRequest(a, req), from: req.Record}
 	a.reboot = rb
 	if a.starting.fence == rb.Fence() {
 		a.starting.cancel()
 	}
 	if inc := a.published; inc != nil && inc.activated.Fence == rb.Fence() {
 		rb.overran.Store(true) // The router must wait while the instance is stopped, which shows no progress.
-		time.AfterFunc(stuckAfter, func() { rb.forceHalt(inc) })
+		if !rb.Reboot.Rebases() {
+			time.AfterFunc(stuckAfter, func() { rb.forceHalt(inc) })
+		}
 	}
 	a.notify()
 	return rb, nil
@@ -136,7 +148,7 @@ func (rb *reboot) step(v view) bool {
 	switch {
 	case rb.lostItsFallback():
 		rb.callOff()
-	case inc == nil && !rb.Record.Held() && rb.Fence() > a.fence:
+	case inc == nil && !rb.from.Held() && rb.Fence() > a.fence:
 		rb.activateHalted()
 	case inc == nil || rb.Fence() < inc.rec.Fence:
 		rb.refuse(&peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved})
@@ -145,6 +157,8 @@ func (rb *reboot) step(v view) bool {
 	case inc.halted:
 		rb.overran.Store(false) // From here on, only the save's progress keeps the router waiting.
 		return false
+	case rb.Reboot.Rebases() && rb.decided.Load() != toHalt:
+		return rb.awaitSleep(v)
 	case v.open > 0 && !v.ReachedOrSetAlarm(rb.queued.Add(rebootGrace)):
 		return false
 	case rb.decide():
@@ -155,7 +169,7 @@ func (rb *reboot) step(v view) bool {
 
 // lostItsFallback reports whether this is a rewind to a fallback that the actor no longer has.
 func (rb *reboot) lostItsFallback() bool {
-	rec := rb.Record
+	rec := rb.from
 	if inc := rb.local.inc; inc != nil && inc.rec.Fence == rb.Fence() {
 		rec = inc.rec
 	}
@@ -176,7 +190,7 @@ func (rb *reboot) callOff() {
 func (rb *reboot) activateHalted() {
 	a := rb.local
 	a.discard() // A frozen instance is only a cache.
-	err := a.activate(rb.Record, new(wakeReport), rb.span)
+	err := a.activate(rb.from, new(wakeReport), rb.span)
 	switch {
 	case err == nil:
 		rb.halt()
@@ -219,6 +233,9 @@ func (rb *reboot) halt() {
 // so the step is made only while the reboot's series lasts.
 func (rb *reboot) commitStep(rec actor.Record, c ownership.Checkpoint) ownership.Step {
 	step := ownership.Reboot(rec, c, rb.Reboot)
+	if rb.Reboot.Rebases() {
+		step = rb.rebaseStep(rec, c)
+	}
 	if !rec.Unsaved {
 		step.Series = rb.Series
 	}
@@ -231,10 +248,13 @@ func (rb *reboot) incarnationEnded(inc *incarnation) {
 	switch {
 	case inc.rebooted:
 		rb.end(inc.rec, nil)
+	case errors.Is(cause, errReleased) && rb.Reboot.Rebases() && rb.goOnFrom(inc.rec):
 	case errors.Is(cause, errReleased):
 		rb.refuse(&peer.TurnedBack{Reason: peer.Stale, Detail: "the actor had gone to sleep"})
 	case errors.Is(cause, actor.ErrFenced): // The commit may have come first. The record will tell the router.
 		rb.refuse(errors.New("the incarnation was fenced during a reboot"))
+	case !rb.Reboot.Onto.IsZero() && inc.halted && actor.CodeOf(cause) != "":
+		rb.refuse(cause)
 	default:
 		rb.refuseUnsaved(cause)
 	}

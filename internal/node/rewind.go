@@ -28,12 +28,16 @@ type rewindingCut struct {
 	registry Registry
 }
 
-// rewindIfAsked has a save go back to a snapshot, if its instance was halted for that.
+// rewindIfAsked has a save go back to a snapshot, or on to another template, if its instance was halted for that.
 func (a *localActor) rewindIfAsked(s *save) {
 	if s.cut.Build() != "" {
 		return
 	}
-	if rb := a.rebootFor(a.inc.activated.Fence); rb != nil && !rb.Reboot.Rewind.IsZero() {
+	switch rb := a.rebootFor(a.inc.activated.Fence); {
+	case rb == nil:
+	case rb.Reboot.Rebases():
+		s.cut = rebasingCut{s.cut.(RewindableCut), rb, a.inc.rec}
+	case !rb.Reboot.Rewind.IsZero():
 		s.cut = rewindingCut{s.cut.(RewindableCut), rb.Reboot.Rewind, s, a.inc.rec, a.node.cfg.Registry}
 		s.checkpoint.Fallbacks = ownership.FallbacksAfter(a.inc.rec, rb.Reboot)
 	}

@@ -293,6 +293,9 @@ func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneVal
 		del(crashOutputKey(rec)),
 		put(tombstone, tombstoneValue),
 	)
+	if hasLeftFamily(rec) {
+		ops = append(ops, del(rebasedKey(rec)))
+	}
 	ops = append(ops, workspaceOps...)
 	ops = append(ops, endLife(rec.ID)...)
 	if timersRevision != 0 {

@@ -25,13 +25,13 @@ const (
 func (as Actors) Count(ctx context.Context, most int64) (n int64, exact bool, err error) {
 	owners := getSpan(prefixed(ownerPrefix))
 	owners.GetRequestRange().KeysOnly = true
-	resp, err := as.r.read(ctx, owners)
+	resp, err := as.r.read(ctx, owners, getSpan(prefixed(leftFamilyPrefix)))
 	if err != nil {
 		return 0, false, err
 	}
-	templates := make([]actor.UID, len(all(resp, 0)))
-	for i, kv := range all(resp, 0) {
-		copy(templates[i][:], kv.Key[len(ownerPrefix):])
+	var templates []actor.UID
+	for _, kv := range slices.Concat(all(resp, 0), all(resp, 1)) {
+		templates = append(templates, actor.UID(kv.Key[len(kv.Key)-len(actor.UID{}):]))
 	}
 	pilot, err := as.countBuckets(ctx, templates, 0, pilotBuckets)
 	if err != nil {

@@ -112,7 +112,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 	for _, id := range b.Forks {
 		rec := actor.Record{
 			ID:       id,
-			UID:      newActorUID(source.UID),
+			UID:      newActorUID(source.TemplateFamily()),
 			Template: source.Template,
 			Fence:    floorOf(source.Fence),
 			LastNode: source.LastNode,
@@ -149,6 +149,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Created: time.Now().UTC(),
 		}
 		t.E2BName = b.E2BName
+		t.OfTemplate, t.OfTemplateUID = source.Template, source.TemplateUID
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
 		ops = append(ops, put(familyKey(t.UID), nil))

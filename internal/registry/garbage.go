@@ -131,7 +131,7 @@ func (gb Garbage) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 	// A uid keeps its name, unless it is that of a template that is replaced.
 	// So a second read can have both the index and what it names, at one revision.
 	if kv := one(resp, actorID); kv != nil {
-		resp, err = gb.r.read(ctx, append(index, get(recordKey(actor.ID(kv.Value))))...)
+		resp, err = gb.r.read(ctx, append(index, get(recordKey(idOfUser(kv.Value))))...)
 	} else if kv := one(resp, templateName); kv != nil {
 		resp, err = gb.r.read(ctx, append(index, get(templatePrefix+string(kv.Value)))...)
 	}

@@ -39,6 +39,7 @@ var fates = map[fate][]string{
 	carried: {
 		deletionPrefix, entryPrefix, lostPrefix, rebootedPrefix, forkedPrefix, precedencePrefix, crashOutputPrefix, exportPrefix,
 		duePrefix, lastTimerPrefix, fallbackTimersPrefix, clockKey, labelPrefix, labelledPrefix, loanPrefix, pinPrefix, holderPrefix,
+		rebasedPrefix, leftFamilyPrefix,
 		templatePrefix, buildPrefix, userPrefix, ownerPrefix, replacedPrefix, stepUsePrefix, sharingPrefix, copyPrefix, outlivedPrefix,
 		agreedPrefix, formatKey, joinedPrefix, startPrefix, lastStartPrefix, storesChangedKey, retiredPrefix, retiredChangedKey,
 		labellingPrefix, expiringPrefix, revokedPrefix, tokenTimeKey, revokedChangedKey, seriesPrefix, lifePrefix, olderLifePrefix,

@@ -84,6 +84,18 @@ const (
 
 func replacedKey(uid actor.UID) string { return replacedPrefix + string(uid[:]) }
 
+// These are for actors that have another template than they began with. See rebase.go.
+const (
+	rebasedPrefix    = "ub/" // FAMILY UID → the ID of such an actor, which uses that family's template
+	leftFamilyPrefix = "ul/" // UID → nothing; that template was deleted while such actors of its family were left
+)
+
+func rebasedOnto(uid actor.UID) span { return prefixed(rebasedPrefix + string(uid[ownBytes:])) }
+func rebasedKey(rec actor.Record) string {
+	return rebasedOnto(rec.TemplateFamily()).from + string(rec.UID[:])
+}
+func leftFamilyKey(uid actor.UID) string { return leftFamilyPrefix + string(uid[:]) }
+
 // These are for what must not outlast an actor's life, or a history of the cluster. See lives.go and revisions.go.
 const (
 	lifePrefix      = "ta/" // ID → the life of the tokens for that actor

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -76,6 +77,9 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 		if err == nil {
 			err = fk.checkRewind(ctx, rec, t)
 		}
+		if err == nil {
+			to.Onto, err = fk.r.Templates().ontoForRewind(ctx, rec, t)
+		}
 		if err != nil {
 			return to, nil, err
 		}
@@ -104,6 +108,9 @@ func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot acto
 	own, err := fk.r.Templates().Of(ctx, rec)
 	if err != nil {
 		return err
+	}
+	if familyOf(cmp.Or(snapshot.OfTemplateUID, rec.UID)) != familyOf(own.UID) {
+		own = snapshot // The rewind changes the template too.
 	}
 	if memory := rec.Spec(own).Memory; memory < snapshot.Memory && actor.CheckLasting(snapshot.Lasting, memory) != nil {
 		return actor.Errorf(actor.Conflict, "snapshot %q has %d MiB in /dev/shm and the like, which is over half of the actor's memory: "+

@@ -94,6 +94,11 @@ func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (act
 
 // complete adds to a step's transaction what depends on more than the step. isFirst is unset once that transaction has failed.
 func (st Steps) complete(ctx context.Context, txn *pb.TxnRequest, s ownership.Step, isFirst bool) error {
+	if s.Rebase != nil {
+		if err := st.r.withRebase(ctx, txn, s); err != nil {
+			return st.unlessApplied(ctx, s, err)
+		}
+	}
 	if s.Rewind != nil {
 		return st.r.withRewind(ctx, txn, s)
 	}
@@ -112,6 +117,16 @@ func (st Steps) complete(ctx context.Context, txn *pb.TxnRequest, s ownership.St
 	return nil
 }
 
+// unlessApplied returns the refusal of a step, or nil if its record has moved on. An earlier copy of the step may be the cause of both,
+// which its transaction then finds out.
+func (st Steps) unlessApplied(ctx context.Context, s ownership.Step, refusal error) error {
+	resp, err := st.r.read(ctx, get(recordKey(s.Record.ID)))
+	if err != nil || one(resp, 0).GetModRevision() != s.Record.Revision {
+		return err
+	}
+	return refusal
+}
+
 // sendAfter sends a step's transaction once it has written ids that are too many for that. Each page has the step's conditions,
 // and if those fail, so has the step. Until the step has happened nobody reads these ids, since the actor is held.
 func (st Steps) sendAfter(ctx context.Context, s ownership.Step, ids []actor.Entry, step *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -121,7 +136,7 @@ func (st Steps) sendAfter(ctx context.Context, s ownership.Step, ids []actor.Ent
 			return resp, err
 		}
 	}
-	if s.ForkPlan != nil { // A fork writes other actors' keys, which its batch key does not cover, so it is sent alone.
+	if s.ForkPlan != nil || s.Rebase != nil { // These use others' keys, which the batch key does not cover, so they are sent alone.
 		return st.r.txn(ctx, step)
 	}
 	return st.r.write(ctx, deletionKey(s.Record.ID), step)

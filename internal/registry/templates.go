@@ -31,6 +31,9 @@ type storedTemplate struct {
 	HasRun  bool          `json:",omitzero"`
 	Timers  []actor.Timer `json:",omitzero"`
 
+	OfTemplate    string    `json:",omitzero"`
+	OfTemplateUID actor.UID `json:",omitzero"`
+
 	Provenance actor.Provenance `json:",omitzero"`
 	Created    time.Time        `json:",omitzero"`
 }
@@ -58,6 +61,9 @@ func encodeTemplate(t actor.Template) []byte {
 		HasRun:  t.HasRun,
 		Timers:  t.Timers,
 
+		OfTemplate:    t.OfTemplate,
+		OfTemplateUID: t.OfTemplateUID,
+
 		Provenance: t.Provenance,
 		Created:    t.Created,
 	})
@@ -81,6 +87,9 @@ func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
 		HasRun:   t.HasRun || t.mayHoldAnImport(),
 		Timers:   t.Timers,
 		Origin:   t.Origin,
+
+		OfTemplate:    t.OfTemplate,
+		OfTemplateUID: t.OfTemplateUID,
 
 		Provenance: t.Provenance,
 		Created:    t.Created,
@@ -331,12 +340,17 @@ func abortTxn(uid actor.UID) *pb.TxnRequest {
 }
 
 // Of returns an actor's template, from a cache that cannot confuse it with an older one of the same name.
-// It is NotFound only if the actor has been deleted.
+// It is NotFound only if the actor has been deleted, or has had another template since rec.
 func (ts Templates) Of(ctx context.Context, rec actor.Record) (actor.Template, error) {
-	f := familyOf(rec.UID)
-	if cached, ok := ts.r.templates.Get(f); ok {
+	if cached, ok := ts.r.templates.Get(familyOf(rec.TemplateFamily())); ok {
 		return cached.Template, nil
 	}
+	return ts.read(ctx, rec)
+}
+
+// read is Of, without the cache.
+func (ts Templates) read(ctx context.Context, rec actor.Record) (actor.Template, error) {
+	f := familyOf(rec.TemplateFamily())
 	resp, err := ts.r.read(ctx, get(templatePrefix+rec.Template), get(templatePrefix+formerName(rec.Template, f)))
 	if err != nil {
 		return actor.Template{}, err
@@ -419,12 +433,13 @@ func (ts Templates) Delete(ctx context.Context, name string) error {
 	}
 	key := templatePrefix + name
 	for {
-		if err := ts.checkUnused(ctx, t); err != nil {
+		unused, notes, err := ts.unused(ctx, t)
+		if err != nil {
 			return err
 		}
 		resp, err := ts.r.txnForCall(ctx, &pb.TxnRequest{
-			Compare: when(unchanged(key, revision), empty(usersOf(t.UID))),
-			Success: deleteTemplate(t, revision),
+			Compare: append(unused, unchanged(key, revision)),
+			Success: append(notes, deleteTemplate(t, revision)...),
 			Failure: do(touchIfUnchanged(key, revision), get(key), get(ownerKey(t.UID))),
 		})
 		if err != nil {
@@ -438,15 +453,6 @@ func (ts Templates) Delete(ctx context.Context, name string) error {
 		}
 		revision = one(resp, 1).GetModRevision()
 	}
-}
-
-// checkUnused is Conflict if an actor uses t. A deletion's transaction checks this too, but would read every user to do so.
-func (ts Templates) checkUnused(ctx context.Context, t actor.Template) error {
-	users, _, err := ts.r.page(ctx, usersOf(t.UID), 1)
-	if err == nil && len(users) > 0 {
-		return actor.Errorf(actor.Conflict, "template %q is in use: delete its actors first, such as %q", t.Name, users[0].Value)
-	}
-	return err
 }
 
 // touchIfUnchanged is for a deletion that fails. Without a new revision, a late copy could succeed after the caller has got Conflict.
@@ -481,12 +487,13 @@ func (ts Templates) DeleteAll(ctx context.Context, templates []actor.Template) e
 			if t.UID != doomed.UID {
 				continue
 			}
-			refusal = cmp.Or(refusal, ts.checkUnused(ctx, t))
+			unused, notes, err := ts.unused(ctx, t)
+			refusal = cmp.Or(refusal, err)
 			left = append(left, t)
 			if len(left) <= maxBatch {
 				key := templatePrefix + t.Name
-				txn.Compare = append(txn.Compare, unchanged(key, revision), empty(usersOf(t.UID)))
-				txn.Success = append(txn.Success, nested(&pb.TxnRequest{Success: deleteTemplate(t, revision)}))
+				txn.Compare = slices.Concat(txn.Compare, when(unchanged(key, revision)), unused)
+				txn.Success = append(txn.Success, nested(&pb.TxnRequest{Success: append(notes, deleteTemplate(t, revision)...)}))
 				txn.Failure = append(txn.Failure, touchIfUnchanged(key, revision))
 			}
 		}

@@ -29,20 +29,21 @@ func (r *Registry) Workspaces() Workspaces { return Workspaces{r} }
 // Workspace is what E2B's API knows of an actor that it made: E2B's SDK calls the two together a sandbox.
 // It is kept apart from the actor's record, which every request rewrites.
 type Workspace struct {
-	// The fields down to Public never change.
-	ID         actor.ID
-	UID        actor.UID
-	Template   string
-	Started    time.Time
-	Metadata   map[string]string `json:",omitempty"`
-	Env        []byte            `json:",omitempty"` // Env has its environment variables, encrypted.
-	Life       time.Duration     // Life is the timeout that it began with.
-	Background bool              `json:",omitempty"` // Background is as in actor.Record.
-	AutoPause  bool              `json:",omitempty"` // AutoPause has it paused at Ends, and not deleted.
-	FilesOnly  bool              `json:",omitempty"` // FilesOnly has that pause keep no memory.
-	AutoResume bool              `json:",omitempty"` // AutoResume lets a request end a pause.
-	HostMask   string            `json:",omitempty"` // HostMask, if it is set, is the Host that its ports see.
-	Public     *bool             `json:",omitempty"` // Public, if the user gave it, says whether its ports need no credentials.
+	// The fields down to Public never change, but that Template and TemplateUID follow the record's.
+	ID          actor.ID
+	UID         actor.UID
+	Template    string
+	TemplateUID actor.UID `json:",omitzero"`
+	Started     time.Time
+	Metadata    map[string]string `json:",omitempty"`
+	Env         []byte            `json:",omitempty"` // Env has its environment variables, encrypted.
+	Life        time.Duration     // Life is the timeout that it began with.
+	Background  bool              `json:",omitempty"` // Background is as in actor.Record.
+	AutoPause   bool              `json:",omitempty"` // AutoPause has it paused at Ends, and not deleted.
+	FilesOnly   bool              `json:",omitempty"` // FilesOnly has that pause keep no memory.
+	AutoResume  bool              `json:",omitempty"` // AutoResume lets a request end a pause.
+	HostMask    string            `json:",omitempty"` // HostMask, if it is set, is the Host that its ports see.
+	Public      *bool             `json:",omitempty"` // Public, if the user gave it, says whether its ports need no credentials.
 
 	// Ends is when its timeout runs out, by the wall clock of the node that set it, and ServiceEnds is
 	// the same on the service clock. It is deleted or paused only when both have passed.

@@ -45,3 +45,22 @@ func TestFallbacksGoToTheBucketWithTheirHead(t *testing.T) {
 	rig.Check(t, a.api.DeleteActor(t.Context(), a.id))
 	poll.Eventually(t, link.checkEmpty)
 }
+
+func TestAColdActorIsRebasedAndTakenBack(t *testing.T) {
+	t.Parallel()
+	c, _, _ := startOnBucket(t, 1)
+	rig.Check(t, rig.CreatePythonTemplate(t.Context(), c.Client(0), "next", client.Spec{Disk: 2 << 30}, guest))
+	a := newActor(t, c)
+	a.awaitBucket()
+	rebased, err := a.api.Rebase(t.Context(), a.id, "next", "/tmp")
+	rig.Check(t, err)
+	then := *a
+	a.change()
+	a.awaitBucket()
+	rig.Check(t, a.api.DeleteTemplate(t.Context(), "guest"))
+	a.expectWhole()
+	_, err = a.api.Rewind(t.Context(), a.id, rebased.Snapshot)
+	rig.Check(t, err)
+	then.expectWhole()
+	rig.Check(t, checkStore(c))
+}

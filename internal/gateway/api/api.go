@@ -132,7 +132,7 @@ func New(cfg Config) http.Handler {
 	s.handle("POST /v1/actors/{id}/pause", owners, s.pause, "drop")
 	s.handle("POST /v1/actors/{id}/resume", owners, s.resume, "node")
 	s.handle("POST /v1/actors/{id}/prefetch", owners, s.withRegistryTimeout(s.prefetch))
-	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot, "rescue", "build")
+	s.handle("POST /v1/actors/{id}/reboot", owners, s.reboot, aBody, "rescue", "build")
 	s.handle("POST /v1/actors/{id}/rewind", owners, s.rewind, aBody)
 	s.handle("POST /v1/actors/{id}/fork", owners, s.fork, aBody)
 	s.handle("POST /v1/actors/{id}/snapshot", owners, s.snapshot, aBody)

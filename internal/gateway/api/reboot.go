@@ -20,6 +20,8 @@ type rebootedJSON struct {
 	Checkpoint uint64 `json:"checkpoint"`
 	Started    bool   `json:"started"`
 	Problem    string `json:"problem,omitempty"`
+	// Snapshot has the actor as it was before it got another template.
+	Snapshot string `json:"snapshot,omitempty"`
 }
 
 // reboot replaces the actor's checkpoint with one that has only its files, and then wakes it.
@@ -39,6 +41,14 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return actor.Errorf(actor.BadRequest, "rescue must be true or false")
 	}
+	if r.ContentLength != 0 {
+		if rescue || r.URL.Query().Has("build") {
+			return actor.Errorf(actor.BadRequest, "a reboot with another template takes neither rescue nor build")
+		}
+		if err := s.planRebase(r, req, key); err != nil {
+			return err
+		}
+	}
 	if build := r.URL.Query().Get("build"); build != "" {
 		onlyOnBuild := func(_ http.ResponseWriter, r *http.Request) error { return s.bindToBuild(r, req, build) }
 		if err := s.withRegistryTimeout(onlyOnBuild)(w, r); err != nil {
@@ -54,7 +64,7 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 		port = protocol.Port
 	}
 
-	var answer rebootedJSON
+	answer := rebootedJSON{Snapshot: req.Reboot.Onto.Snapshot}
 	err = s.Router.Do(r.Context(), req, func(e peer.Event) error {
 		s.Metrics.RequestSeconds.WithLabelValues(req.Kind.String()).Observe(time.Since(req.Arrived).Seconds())
 		for _, name := range []string{peer.HeaderEpoch, peer.HeaderCheckpoint, peer.HeaderRollbacks, peer.HeaderNode} {

@@ -135,6 +135,10 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 				key := req.Reboot.Key
 				req.Reboot, release, err = s.Registry.Forks().PlanRewind(ctx, rec, to.Snapshot)
 				req.Reboot.Key = key
+				if g := grantOf(r); err == nil && !req.Reboot.Onto.IsZero() && !g.Manages() {
+					release(ctx)
+					return actor.Errorf(actor.Forbidden, "this token is %v: that snapshot has another template, so it needs an admin's or a tenant's", g)
+				}
 			}
 		}
 		req.Expects = true

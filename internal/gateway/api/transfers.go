@@ -70,6 +70,7 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.Router.Fork(r.Context(), req); err != nil {
 		return err
 	}
+	template := what.Template.UID
 	var e registry.Export
 	err = httpx.CallRegistry(r.Context(), max(req.Wait, minRegistryWait), func(ctx context.Context) (err error) {
 		e, err = s.Registry.Exports().Get(ctx, req.ForkTargets.Export)
@@ -81,6 +82,9 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 	ctx, end := context.WithCancel(r.Context())
 	defer end()
 	go s.keepExport(ctx, e)
+	if template != (actor.UID{}) && template != what.Template.UID {
+		return actor.Errorf(actor.NotDelivered, "actor %q has just got another template: try again", req.ID)
+	}
 
 	peer.SetNumber(w.Header(), peer.HeaderCheckpoint, e.Epoch)
 	peer.SetNumber(w.Header(), peer.HeaderRollbacks, e.Rollbacks)
@@ -155,7 +159,7 @@ func (s *server) describeExport(r *http.Request, req *router.Request) (what regi
 	if !grantOf(r).Manages() && t.Command[0] != protocol.Program {
 		return what, actor.Errorf(actor.Forbidden, "actor %q has no guest agent, so only an admin or its tenant may export it", rec.ID)
 	}
-	what.Template = actor.Template{Name: rec.Template, Spec: rec.SnapshotSpec(t)}
+	what.Template = actor.Template{Name: rec.Template, UID: t.UID, Spec: rec.SnapshotSpec(t)}
 	what.Template.EgressHeaders = nil // They name secrets, which never leave a cluster.
 	labels, err := s.Registry.Labels().Of(ctx, rec)
 	if err != nil {

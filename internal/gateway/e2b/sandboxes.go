@@ -393,7 +393,7 @@ func (s *Server) info(w http.ResponseWriter, r *http.Request, g token.Grant) err
 
 // describe returns an E2B sandbox's status. own holds the limits that its actor has in place of the template's.
 func (s *Server) describe(r *http.Request, g token.Grant, ws registry.Workspace, own actor.Limits) (map[string]any, error) {
-	t, err := s.templateOf(r.Context(), actor.Record{ID: ws.ID, UID: ws.UID, Template: ws.Template})
+	t, err := s.templateOf(r.Context(), actor.Record{ID: ws.ID, UID: ws.UID, Template: ws.Template, TemplateUID: ws.TemplateUID})
 	t.Spec = actor.Record{Limits: own}.Spec(t)
 	lifecycle := map[string]any{"onTimeout": "kill", "autoResume": ws.AutoResume}
 	if ws.AutoPause {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path"
@@ -44,6 +45,8 @@ type Runtime struct {
 	TenantOf func(actor.ID) actor.Tenant
 	// AwaitPrivilege returns once TenantOf is right about whether an actor may be privileged. It is nil if TenantOf is.
 	AwaitPrivilege func(context.Context, actor.ID) error
+	// WriteKept is rootfs.WriteKept.
+	WriteKept func(ctx context.Context, w io.Writer, folder string, paths, optional []string) error
 	// NextRound paces the confirms of outbound traffic, as it does in node.Registry. If it is nil, none waits.
 	NextRound func() <-chan struct{}
 	// SpareRAM is the bytes of the guests' RAM that nobody holds. Its owner sets it again and again, and sweeps of files take from it.

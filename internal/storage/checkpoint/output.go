@@ -40,6 +40,10 @@ func Output(ctx context.Context, st store.Store, key *Key, owner actor.UID, root
 	if err != nil {
 		return nil, err
 	}
+	return s.output(ctx)
+}
+
+func (s *storedCheckpoint) output(ctx context.Context) (chunks []guestlog.Chunk, err error) {
 	var mu sync.Mutex
 	err = s.readPages(ctx, index.Kernel, s.outputRing(), forCopy, func(batch []page) error {
 		mu.Lock()

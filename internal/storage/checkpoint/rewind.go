@@ -23,6 +23,12 @@ const undonePerSave = 100_000
 //
 // Preconditions: the earlier checkpoint was a head of the image's owner, or else what it began from. A pin keeps it until the commit.
 func (c *Cut) SaveRewound(ctx context.Context, fence actor.Fence, to actor.Rewind) (Saved, []actor.Seq, error) {
+	return c.saveInstead(ctx, fence, to, func(ctx context.Context, r *rewind) error { return r.undoLater(ctx) })
+}
+
+// saveInstead saves an image of another checkpoint in place of the cut, once fill has changed it.
+func (c *Cut) saveInstead(ctx context.Context, fence actor.Fence, to actor.Rewind,
+	fill func(context.Context, *rewind) error) (Saved, []actor.Seq, error) {
 	im := c.im
 	im.saving.Lock()
 	defer im.saving.Unlock()
@@ -33,7 +39,7 @@ func (c *Cut) SaveRewound(ctx context.Context, fence actor.Fence, to actor.Rewin
 	ctx, cancel := withLifetime(ctx, im.life)
 	defer cancel()
 	r := &rewind{cut: c, head: head, fence: fence, to: to}
-	err = finalIfDamaged(r.run(ctx))
+	err = finalIfDamaged(r.run(ctx, fill))
 
 	im.mu.Lock()
 	defer im.mu.Unlock()
@@ -41,7 +47,7 @@ func (c *Cut) SaveRewound(ctx context.Context, fence actor.Fence, to actor.Rewin
 	if err != nil {
 		im.orphans = im.orphans[max(0, len(im.orphans)-maxOrphans):]
 		im.foldLocked()
-		return Saved{}, nil, fmt.Errorf("rewind %v: %w", head.owner, err)
+		return Saved{}, nil, fmt.Errorf("replace the checkpoint of %v: %w", head.owner, err)
 	}
 	c.saved = r.image.parent
 	kept := setOf(c.saved.packs())
@@ -100,12 +106,13 @@ type rewind struct {
 	written []actor.PackID // written has every pack that may have been put.
 }
 
-func (r *rewind) run(ctx context.Context) (err error) {
+func (r *rewind) run(ctx context.Context, fill func(context.Context, *rewind) error) (err error) {
 	im := r.cut.im
 	if r.image, err = im.engine.Open(ctx, r.head.owner, r.to.Root); err != nil {
 		return err
 	}
 	defer r.image.Close()
+	defer context.AfterFunc(ctx, r.image.Close)() // Nothing else ends the reads of a volume that fill mounts.
 	if r.to.Build == "" && r.image.Build() != "" {
 		if err := r.image.ForgetMemory(); err != nil {
 			return err
@@ -114,9 +121,16 @@ func (r *rewind) run(ctx context.Context) (err error) {
 	// The two images write under one fence and nonce, so they share one count of packs.
 	r.image.next = im.next
 	defer func() { im.next = r.image.next }()
+	if err := fill(ctx, r); err != nil {
+		return err
+	}
+	return r.save(ctx)
+}
 
+// undoLater marks each request since the earlier checkpoint as undone.
+func (r *rewind) undoLater(ctx context.Context) error {
 	r.inPart = map[actor.Seq]actor.Reach{}
-	err = r.image.parent.eachEntry(ctx, func(e actor.Entry) {
+	err := r.image.parent.eachEntry(ctx, func(e actor.Entry) {
 		if e.Reach == actor.UndoneInPart || e.Reach == actor.InStream {
 			r.inPart[e.Seq] = e.Reach
 		}
@@ -133,10 +147,7 @@ func (r *rewind) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := r.undo(ctx, slices.Collect(maps.Values(r.cut.entries))); err != nil {
-		return err
-	}
-	return r.save(ctx)
+	return r.undo(ctx, slices.Collect(maps.Values(r.cut.entries)))
 }
 
 // newerLedgerPages lists the pages of the head's buckets of ids. There are none if nothing was saved since the earlier checkpoint.

@@ -19,10 +19,17 @@ import (
 // Preconditions: nothing there can change, as in a read-only mount.
 func WriteMounted(ctx context.Context, w io.Writer, folder string) error {
 	out := tar.NewWriter(w)
-	links := hardLinks{}
-	buffer := make([]byte, 1<<20)
 	// The slash has Walk follow the folder itself, which may be the link of a descriptor.
-	err := filepath.Walk(folder+"/", func(file string, info fs.FileInfo, err error) error {
+	if err := (hardLinks{}).writeTree(ctx, out, folder, "/"); err != nil {
+		return err
+	}
+	return out.Close()
+}
+
+// writeTree writes what has a name below a folder, and all that is below that.
+func (l hardLinks) writeTree(ctx context.Context, out *tar.Writer, folder, name string) error {
+	buffer := make([]byte, 1<<20)
+	return filepath.Walk(folder+name, func(file string, info fs.FileInfo, err error) error {
 		if err := cmp.Or(ctx.Err(), err); err != nil || info.Mode()&fs.ModeSocket != 0 {
 			return err
 		}
@@ -33,7 +40,7 @@ func WriteMounted(ctx context.Context, w io.Writer, folder string) error {
 		h.Name = "." + strings.TrimPrefix(file, folder)
 		h.Format = tar.FormatPAX // Other formats round the times.
 		h.AccessTime, h.ChangeTime = time.Time{}, time.Time{}
-		links.note(h, info)
+		l.note(h, info)
 		if err := out.WriteHeader(h); err != nil || h.Typeflag != tar.TypeReg {
 			return err
 		}
@@ -45,10 +52,6 @@ func WriteMounted(ctx context.Context, w io.Writer, folder string) error {
 		_, err = io.CopyBuffer(out, io.LimitReader(f, h.Size), buffer)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return out.Close()
 }
 
 // hardLinks has the first name of each file that has several.

@@ -1345,6 +1345,7 @@ type Reboot struct {
 	ToFallback    bool                   `protobuf:"varint,4,opt,name=to_fallback,json=toFallback" json:"to_fallback,omitempty"`
 	Hold          []byte                 `protobuf:"bytes,5,opt,name=hold" json:"hold,omitempty"`
 	Timers        []*Timer               `protobuf:"bytes,6,rep,name=timers" json:"timers,omitempty"`
+	Onto          *Onto                  `protobuf:"bytes,7,opt,name=onto" json:"onto,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1421,6 +1422,97 @@ func (x *Reboot) GetTimers() []*Timer {
 	return nil
 }
 
+func (x *Reboot) GetOnto() *Onto {
+	if x != nil {
+		return x.Onto
+	}
+	return nil
+}
+
+type Onto struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Template      string                 `protobuf:"bytes,1,opt,name=template" json:"template,omitempty"`
+	Uid           []byte                 `protobuf:"bytes,2,opt,name=uid" json:"uid,omitempty"`
+	TemplateDisk  int64                  `protobuf:"varint,3,opt,name=template_disk,json=templateDisk" json:"template_disk,omitempty"`
+	LeastDisk     int64                  `protobuf:"varint,4,opt,name=least_disk,json=leastDisk" json:"least_disk,omitempty"`
+	Keep          []string               `protobuf:"bytes,5,rep,name=keep" json:"keep,omitempty"`
+	Snapshot      string                 `protobuf:"bytes,6,opt,name=snapshot" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Onto) Reset() {
+	*x = Onto{}
+	mi := &file_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Onto) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Onto) ProtoMessage() {}
+
+func (x *Onto) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Onto.ProtoReflect.Descriptor instead.
+func (*Onto) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Onto) GetTemplate() string {
+	if x != nil {
+		return x.Template
+	}
+	return ""
+}
+
+func (x *Onto) GetUid() []byte {
+	if x != nil {
+		return x.Uid
+	}
+	return nil
+}
+
+func (x *Onto) GetTemplateDisk() int64 {
+	if x != nil {
+		return x.TemplateDisk
+	}
+	return 0
+}
+
+func (x *Onto) GetLeastDisk() int64 {
+	if x != nil {
+		return x.LeastDisk
+	}
+	return 0
+}
+
+func (x *Onto) GetKeep() []string {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
+func (x *Onto) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
 type LimitChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            *Limits                `protobuf:"bytes,1,opt,name=to" json:"to,omitempty"`
@@ -1435,7 +1527,7 @@ type LimitChange struct {
 
 func (x *LimitChange) Reset() {
 	*x = LimitChange{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1539,7 @@ func (x *LimitChange) String() string {
 func (*LimitChange) ProtoMessage() {}
 
 func (x *LimitChange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1552,7 @@ func (x *LimitChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitChange.ProtoReflect.Descriptor instead.
 func (*LimitChange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LimitChange) GetTo() *Limits {
@@ -1515,7 +1607,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1619,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1632,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Expiry) GetAt() []byte {
@@ -1570,7 +1662,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1674,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1687,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rewind) GetEpoch() uint64 {
@@ -1656,7 +1748,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1760,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1773,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Timer) GetName() string {
@@ -1806,7 +1898,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1910,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1923,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Limits) GetMemory() int64 {
@@ -1910,7 +2002,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2014,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2027,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ceiling) GetMemory() int64 {
@@ -1985,7 +2077,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2089,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2102,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Root) GetPack() *PackID {
@@ -2052,7 +2144,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2156,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2169,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Absence) GetSince() []byte {
@@ -2115,7 +2207,7 @@ type EgressHeader struct {
 
 func (x *EgressHeader) Reset() {
 	*x = EgressHeader{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2219,7 @@ func (x *EgressHeader) String() string {
 func (*EgressHeader) ProtoMessage() {}
 
 func (x *EgressHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2232,7 @@ func (x *EgressHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EgressHeader.ProtoReflect.Descriptor instead.
 func (*EgressHeader) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EgressHeader) GetHost() string {
@@ -2197,7 +2289,7 @@ type PackID struct {
 
 func (x *PackID) Reset() {
 	*x = PackID{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2301,7 @@ func (x *PackID) String() string {
 func (*PackID) ProtoMessage() {}
 
 func (x *PackID) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2314,7 @@ func (x *PackID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackID.ProtoReflect.Descriptor instead.
 func (*PackID) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PackID) GetOwner() []byte {
@@ -2265,7 +2357,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2369,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2382,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Drop) GetUid() []byte {
@@ -2329,7 +2421,7 @@ type Nothing struct {
 
 func (x *Nothing) Reset() {
 	*x = Nothing{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2433,7 @@ func (x *Nothing) String() string {
 func (*Nothing) ProtoMessage() {}
 
 func (x *Nothing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2446,7 @@ func (x *Nothing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nothing.ProtoReflect.Descriptor instead.
 func (*Nothing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 type Flag struct {
@@ -2366,7 +2458,7 @@ type Flag struct {
 
 func (x *Flag) Reset() {
 	*x = Flag{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2470,7 @@ func (x *Flag) String() string {
 func (*Flag) ProtoMessage() {}
 
 func (x *Flag) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2483,7 @@ func (x *Flag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flag.ProtoReflect.Descriptor instead.
 func (*Flag) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Flag) GetValue() bool {
@@ -2411,7 +2503,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2515,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2528,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Prefetch) GetRecord() *Record {
@@ -2463,7 +2555,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2567,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2580,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Drain) GetUndo() bool {
@@ -2515,7 +2607,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2619,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2632,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Claims) GetNode() string {
@@ -2566,7 +2658,7 @@ type Permits struct {
 
 func (x *Permits) Reset() {
 	*x = Permits{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2670,7 @@ func (x *Permits) String() string {
 func (*Permits) ProtoMessage() {}
 
 func (x *Permits) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2683,7 @@ func (x *Permits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permits.ProtoReflect.Descriptor instead.
 func (*Permits) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Permits) GetValue() map[string]int64 {
@@ -2614,7 +2706,7 @@ type WorkerClaim struct {
 
 func (x *WorkerClaim) Reset() {
 	*x = WorkerClaim{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2718,7 @@ func (x *WorkerClaim) String() string {
 func (*WorkerClaim) ProtoMessage() {}
 
 func (x *WorkerClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2731,7 @@ func (x *WorkerClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerClaim.ProtoReflect.Descriptor instead.
 func (*WorkerClaim) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WorkerClaim) GetTenant() string {
@@ -2688,7 +2780,7 @@ type OutputRange struct {
 
 func (x *OutputRange) Reset() {
 	*x = OutputRange{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2792,7 @@ func (x *OutputRange) String() string {
 func (*OutputRange) ProtoMessage() {}
 
 func (x *OutputRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2805,7 @@ func (x *OutputRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
 func (*OutputRange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OutputRange) GetUid() []byte {
@@ -2746,7 +2838,7 @@ type ChunkList struct {
 
 func (x *ChunkList) Reset() {
 	*x = ChunkList{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2850,7 @@ func (x *ChunkList) String() string {
 func (*ChunkList) ProtoMessage() {}
 
 func (x *ChunkList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2863,7 @@ func (x *ChunkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkList.ProtoReflect.Descriptor instead.
 func (*ChunkList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChunkList) GetValue() []*Chunk {
@@ -2791,7 +2883,7 @@ type GuestlogPosition struct {
 
 func (x *GuestlogPosition) Reset() {
 	*x = GuestlogPosition{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2895,7 @@ func (x *GuestlogPosition) String() string {
 func (*GuestlogPosition) ProtoMessage() {}
 
 func (x *GuestlogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2908,7 @@ func (x *GuestlogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestlogPosition.ProtoReflect.Descriptor instead.
 func (*GuestlogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GuestlogPosition) GetFence() uint64 {
@@ -2843,7 +2935,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2947,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2960,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Chunk) GetPosition() *GuestlogPosition {
@@ -2896,7 +2988,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3000,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3013,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Held) GetHolder() *Holder {
@@ -2954,7 +3046,7 @@ type ProgressList struct {
 
 func (x *ProgressList) Reset() {
 	*x = ProgressList{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3058,7 @@ func (x *ProgressList) String() string {
 func (*ProgressList) ProtoMessage() {}
 
 func (x *ProgressList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3071,7 @@ func (x *ProgressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressList.ProtoReflect.Descriptor instead.
 func (*ProgressList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ProgressList) GetValue() []*Progress {
@@ -2999,7 +3091,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3103,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3116,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Holder) GetNode() string {
@@ -3052,7 +3144,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3156,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3169,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Progress) GetFence() uint64 {
@@ -3111,7 +3203,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3215,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3228,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reach) GetRegistry() bool {
@@ -3163,7 +3255,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3267,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3280,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Relay) GetHolder() *Holder {
@@ -3216,7 +3308,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3320,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3333,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Prepare) GetTemplate() string {
@@ -3274,7 +3366,7 @@ type ID struct {
 
 func (x *ID) Reset() {
 	*x = ID{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3378,7 @@ func (x *ID) String() string {
 func (*ID) ProtoMessage() {}
 
 func (x *ID) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3391,7 @@ func (x *ID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ID.ProtoReflect.Descriptor instead.
 func (*ID) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ID) GetValue() string {
@@ -3323,7 +3415,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3427,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3440,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Holding) GetId() string {
@@ -3402,7 +3494,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3506,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3519,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Sample) GetValue() uint32 {
@@ -3446,7 +3538,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3550,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3563,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Histogram) GetValue() map[uint32]int64 {
@@ -3498,7 +3590,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3602,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3615,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Report) GetNodeOverview() *NodeOverview {
@@ -3607,7 +3699,7 @@ type NodeOverview struct {
 
 func (x *NodeOverview) Reset() {
 	*x = NodeOverview{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3711,7 @@ func (x *NodeOverview) String() string {
 func (*NodeOverview) ProtoMessage() {}
 
 func (x *NodeOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3724,7 @@ func (x *NodeOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeOverview.ProtoReflect.Descriptor instead.
 func (*NodeOverview) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NodeOverview) GetName() string {
@@ -3717,7 +3809,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3821,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3834,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Mailbox) GetId() string {
@@ -3785,7 +3877,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3889,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3902,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Refusals) GetCode() string {
@@ -3853,7 +3945,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3957,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3970,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Rollback) GetId() string {
@@ -3920,7 +4012,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4024,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4037,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Copy) GetUid() []byte {
@@ -3979,7 +4071,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4083,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4096,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Worker) GetId() string {
@@ -4039,7 +4131,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4143,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4156,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Overview) GetAge() int64 {
@@ -4153,7 +4245,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4257,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4270,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Census) GetRegistered() int64 {
@@ -4249,7 +4341,7 @@ type Wakes struct {
 
 func (x *Wakes) Reset() {
 	*x = Wakes{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4353,7 @@ func (x *Wakes) String() string {
 func (*Wakes) ProtoMessage() {}
 
 func (x *Wakes) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4366,7 @@ func (x *Wakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wakes.ProtoReflect.Descriptor instead.
 func (*Wakes) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Wakes) GetFrom() string {
@@ -4317,7 +4409,7 @@ type Queues struct {
 
 func (x *Queues) Reset() {
 	*x = Queues{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4421,7 @@ func (x *Queues) String() string {
 func (*Queues) ProtoMessage() {}
 
 func (x *Queues) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4434,7 @@ func (x *Queues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Queues.ProtoReflect.Descriptor instead.
 func (*Queues) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Queues) GetHeld() int64 {
@@ -4389,7 +4481,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4401,7 +4493,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4414,7 +4506,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Member) GetRole() string {
@@ -4482,7 +4574,7 @@ type MemberList struct {
 
 func (x *MemberList) Reset() {
 	*x = MemberList{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4586,7 @@ func (x *MemberList) String() string {
 func (*MemberList) ProtoMessage() {}
 
 func (x *MemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4599,7 @@ func (x *MemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
 func (*MemberList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MemberList) GetValue() []*Member {
@@ -4531,7 +4623,7 @@ type ShortageQuery struct {
 
 func (x *ShortageQuery) Reset() {
 	*x = ShortageQuery{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4635,7 @@ func (x *ShortageQuery) String() string {
 func (*ShortageQuery) ProtoMessage() {}
 
 func (x *ShortageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4648,7 @@ func (x *ShortageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortageQuery.ProtoReflect.Descriptor instead.
 func (*ShortageQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ShortageQuery) GetVolumes() []int64 {
@@ -4612,7 +4704,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +4716,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4729,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Shortage) GetShort() []*ShortVolume {
@@ -4672,7 +4764,7 @@ type ShortVolume struct {
 
 func (x *ShortVolume) Reset() {
 	*x = ShortVolume{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4776,7 @@ func (x *ShortVolume) String() string {
 func (*ShortVolume) ProtoMessage() {}
 
 func (x *ShortVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4789,7 @@ func (x *ShortVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortVolume.ProtoReflect.Descriptor instead.
 func (*ShortVolume) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShortVolume) GetVolume() int64 {
@@ -4730,7 +4822,7 @@ type UID struct {
 
 func (x *UID) Reset() {
 	*x = UID{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +4834,7 @@ func (x *UID) String() string {
 func (*UID) ProtoMessage() {}
 
 func (x *UID) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +4847,7 @@ func (x *UID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UID.ProtoReflect.Descriptor instead.
 func (*UID) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *UID) GetValue() []byte {
@@ -4774,7 +4866,7 @@ type WakeTimesList struct {
 
 func (x *WakeTimesList) Reset() {
 	*x = WakeTimesList{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +4878,7 @@ func (x *WakeTimesList) String() string {
 func (*WakeTimesList) ProtoMessage() {}
 
 func (x *WakeTimesList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +4891,7 @@ func (x *WakeTimesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTimesList.ProtoReflect.Descriptor instead.
 func (*WakeTimesList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WakeTimesList) GetValue() []*WakeTimes {
@@ -4824,7 +4916,7 @@ type WakeTimes struct {
 
 func (x *WakeTimes) Reset() {
 	*x = WakeTimes{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4836,7 +4928,7 @@ func (x *WakeTimes) String() string {
 func (*WakeTimes) ProtoMessage() {}
 
 func (x *WakeTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4941,7 @@ func (x *WakeTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTimes.ProtoReflect.Descriptor instead.
 func (*WakeTimes) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *WakeTimes) GetAt() []byte {
@@ -5031,7 +5123,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x120\n" +
 	"\x06limits\x18\b \x01(\v2\x18.torpor.peer.LimitChangeR\x06limits\x12+\n" +
-	"\x06expiry\x18\t \x01(\v2\x13.torpor.peer.ExpiryR\x06expiry\"\xc2\x01\n" +
+	"\x06expiry\x18\t \x01(\v2\x13.torpor.peer.ExpiryR\x06expiry\"\xe9\x01\n" +
 	"\x06Reboot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12+\n" +
@@ -5039,7 +5131,16 @@ const file_peer_proto_rawDesc = "" +
 	"\vto_fallback\x18\x04 \x01(\bR\n" +
 	"toFallback\x12\x12\n" +
 	"\x04hold\x18\x05 \x01(\fR\x04hold\x12*\n" +
-	"\x06timers\x18\x06 \x03(\v2\x12.torpor.peer.TimerR\x06timers\"\xe9\x01\n" +
+	"\x06timers\x18\x06 \x03(\v2\x12.torpor.peer.TimerR\x06timers\x12%\n" +
+	"\x04onto\x18\a \x01(\v2\x11.torpor.peer.OntoR\x04onto\"\xa8\x01\n" +
+	"\x04Onto\x12\x1a\n" +
+	"\btemplate\x18\x01 \x01(\tR\btemplate\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\fR\x03uid\x12#\n" +
+	"\rtemplate_disk\x18\x03 \x01(\x03R\ftemplateDisk\x12\x1d\n" +
+	"\n" +
+	"least_disk\x18\x04 \x01(\x03R\tleastDisk\x12\x12\n" +
+	"\x04keep\x18\x05 \x03(\tR\x04keep\x12\x1a\n" +
+	"\bsnapshot\x18\x06 \x01(\tR\bsnapshot\"\xe9\x01\n" +
 	"\vLimitChange\x12#\n" +
 	"\x02to\x18\x01 \x01(\v2\x13.torpor.peer.LimitsR\x02to\x12/\n" +
 	"\btemplate\x18\x02 \x01(\v2\x13.torpor.peer.LimitsR\btemplate\x12\x1d\n" +
@@ -5353,7 +5454,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_peer_proto_goTypes = []any{
 	(*Frame)(nil),            // 0: torpor.peer.Frame
 	(*Event)(nil),            // 1: torpor.peer.Event
@@ -5371,61 +5472,62 @@ var file_peer_proto_goTypes = []any{
 	(*Series)(nil),           // 13: torpor.peer.Series
 	(*ForkTargets)(nil),      // 14: torpor.peer.ForkTargets
 	(*Reboot)(nil),           // 15: torpor.peer.Reboot
-	(*LimitChange)(nil),      // 16: torpor.peer.LimitChange
-	(*Expiry)(nil),           // 17: torpor.peer.Expiry
-	(*Rewind)(nil),           // 18: torpor.peer.Rewind
-	(*Timer)(nil),            // 19: torpor.peer.Timer
-	(*Limits)(nil),           // 20: torpor.peer.Limits
-	(*Ceiling)(nil),          // 21: torpor.peer.Ceiling
-	(*Root)(nil),             // 22: torpor.peer.Root
-	(*Absence)(nil),          // 23: torpor.peer.Absence
-	(*EgressHeader)(nil),     // 24: torpor.peer.EgressHeader
-	(*PackID)(nil),           // 25: torpor.peer.PackID
-	(*Drop)(nil),             // 26: torpor.peer.Drop
-	(*Nothing)(nil),          // 27: torpor.peer.Nothing
-	(*Flag)(nil),             // 28: torpor.peer.Flag
-	(*Prefetch)(nil),         // 29: torpor.peer.Prefetch
-	(*Drain)(nil),            // 30: torpor.peer.Drain
-	(*Claims)(nil),           // 31: torpor.peer.Claims
-	(*Permits)(nil),          // 32: torpor.peer.Permits
-	(*WorkerClaim)(nil),      // 33: torpor.peer.WorkerClaim
-	(*OutputRange)(nil),      // 34: torpor.peer.OutputRange
-	(*ChunkList)(nil),        // 35: torpor.peer.ChunkList
-	(*GuestlogPosition)(nil), // 36: torpor.peer.GuestlogPosition
-	(*Chunk)(nil),            // 37: torpor.peer.Chunk
-	(*Held)(nil),             // 38: torpor.peer.Held
-	(*ProgressList)(nil),     // 39: torpor.peer.ProgressList
-	(*Holder)(nil),           // 40: torpor.peer.Holder
-	(*Progress)(nil),         // 41: torpor.peer.Progress
-	(*Reach)(nil),            // 42: torpor.peer.Reach
-	(*Relay)(nil),            // 43: torpor.peer.Relay
-	(*Prepare)(nil),          // 44: torpor.peer.Prepare
-	(*ID)(nil),               // 45: torpor.peer.ID
-	(*Holding)(nil),          // 46: torpor.peer.Holding
-	(*Sample)(nil),           // 47: torpor.peer.Sample
-	(*Histogram)(nil),        // 48: torpor.peer.Histogram
-	(*Report)(nil),           // 49: torpor.peer.Report
-	(*NodeOverview)(nil),     // 50: torpor.peer.NodeOverview
-	(*Mailbox)(nil),          // 51: torpor.peer.Mailbox
-	(*Refusals)(nil),         // 52: torpor.peer.Refusals
-	(*Rollback)(nil),         // 53: torpor.peer.Rollback
-	(*Copy)(nil),             // 54: torpor.peer.Copy
-	(*Worker)(nil),           // 55: torpor.peer.Worker
-	(*Overview)(nil),         // 56: torpor.peer.Overview
-	(*Census)(nil),           // 57: torpor.peer.Census
-	(*Wakes)(nil),            // 58: torpor.peer.Wakes
-	(*Queues)(nil),           // 59: torpor.peer.Queues
-	(*Member)(nil),           // 60: torpor.peer.Member
-	(*MemberList)(nil),       // 61: torpor.peer.MemberList
-	(*ShortageQuery)(nil),    // 62: torpor.peer.ShortageQuery
-	(*Shortage)(nil),         // 63: torpor.peer.Shortage
-	(*ShortVolume)(nil),      // 64: torpor.peer.ShortVolume
-	(*UID)(nil),              // 65: torpor.peer.UID
-	(*WakeTimesList)(nil),    // 66: torpor.peer.WakeTimesList
-	(*WakeTimes)(nil),        // 67: torpor.peer.WakeTimes
-	nil,                      // 68: torpor.peer.Header.ValueEntry
-	nil,                      // 69: torpor.peer.Permits.ValueEntry
-	nil,                      // 70: torpor.peer.Histogram.ValueEntry
+	(*Onto)(nil),             // 16: torpor.peer.Onto
+	(*LimitChange)(nil),      // 17: torpor.peer.LimitChange
+	(*Expiry)(nil),           // 18: torpor.peer.Expiry
+	(*Rewind)(nil),           // 19: torpor.peer.Rewind
+	(*Timer)(nil),            // 20: torpor.peer.Timer
+	(*Limits)(nil),           // 21: torpor.peer.Limits
+	(*Ceiling)(nil),          // 22: torpor.peer.Ceiling
+	(*Root)(nil),             // 23: torpor.peer.Root
+	(*Absence)(nil),          // 24: torpor.peer.Absence
+	(*EgressHeader)(nil),     // 25: torpor.peer.EgressHeader
+	(*PackID)(nil),           // 26: torpor.peer.PackID
+	(*Drop)(nil),             // 27: torpor.peer.Drop
+	(*Nothing)(nil),          // 28: torpor.peer.Nothing
+	(*Flag)(nil),             // 29: torpor.peer.Flag
+	(*Prefetch)(nil),         // 30: torpor.peer.Prefetch
+	(*Drain)(nil),            // 31: torpor.peer.Drain
+	(*Claims)(nil),           // 32: torpor.peer.Claims
+	(*Permits)(nil),          // 33: torpor.peer.Permits
+	(*WorkerClaim)(nil),      // 34: torpor.peer.WorkerClaim
+	(*OutputRange)(nil),      // 35: torpor.peer.OutputRange
+	(*ChunkList)(nil),        // 36: torpor.peer.ChunkList
+	(*GuestlogPosition)(nil), // 37: torpor.peer.GuestlogPosition
+	(*Chunk)(nil),            // 38: torpor.peer.Chunk
+	(*Held)(nil),             // 39: torpor.peer.Held
+	(*ProgressList)(nil),     // 40: torpor.peer.ProgressList
+	(*Holder)(nil),           // 41: torpor.peer.Holder
+	(*Progress)(nil),         // 42: torpor.peer.Progress
+	(*Reach)(nil),            // 43: torpor.peer.Reach
+	(*Relay)(nil),            // 44: torpor.peer.Relay
+	(*Prepare)(nil),          // 45: torpor.peer.Prepare
+	(*ID)(nil),               // 46: torpor.peer.ID
+	(*Holding)(nil),          // 47: torpor.peer.Holding
+	(*Sample)(nil),           // 48: torpor.peer.Sample
+	(*Histogram)(nil),        // 49: torpor.peer.Histogram
+	(*Report)(nil),           // 50: torpor.peer.Report
+	(*NodeOverview)(nil),     // 51: torpor.peer.NodeOverview
+	(*Mailbox)(nil),          // 52: torpor.peer.Mailbox
+	(*Refusals)(nil),         // 53: torpor.peer.Refusals
+	(*Rollback)(nil),         // 54: torpor.peer.Rollback
+	(*Copy)(nil),             // 55: torpor.peer.Copy
+	(*Worker)(nil),           // 56: torpor.peer.Worker
+	(*Overview)(nil),         // 57: torpor.peer.Overview
+	(*Census)(nil),           // 58: torpor.peer.Census
+	(*Wakes)(nil),            // 59: torpor.peer.Wakes
+	(*Queues)(nil),           // 60: torpor.peer.Queues
+	(*Member)(nil),           // 61: torpor.peer.Member
+	(*MemberList)(nil),       // 62: torpor.peer.MemberList
+	(*ShortageQuery)(nil),    // 63: torpor.peer.ShortageQuery
+	(*Shortage)(nil),         // 64: torpor.peer.Shortage
+	(*ShortVolume)(nil),      // 65: torpor.peer.ShortVolume
+	(*UID)(nil),              // 66: torpor.peer.UID
+	(*WakeTimesList)(nil),    // 67: torpor.peer.WakeTimesList
+	(*WakeTimes)(nil),        // 68: torpor.peer.WakeTimes
+	nil,                      // 69: torpor.peer.Header.ValueEntry
+	nil,                      // 70: torpor.peer.Permits.ValueEntry
+	nil,                      // 71: torpor.peer.Histogram.ValueEntry
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: torpor.peer.Frame.event:type_name -> torpor.peer.Event
@@ -5436,7 +5538,7 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 5: torpor.peer.Event.trailer:type_name -> torpor.peer.Header
 	7,  // 6: torpor.peer.Error.asleep_at:type_name -> torpor.peer.Position
 	8,  // 7: torpor.peer.TurnedBack.ahead:type_name -> torpor.peer.Place
-	68, // 8: torpor.peer.Header.value:type_name -> torpor.peer.Header.ValueEntry
+	69, // 8: torpor.peer.Header.value:type_name -> torpor.peer.Header.ValueEntry
 	10, // 9: torpor.peer.Attempt.record:type_name -> torpor.peer.Record
 	8,  // 10: torpor.peer.Attempt.ahead:type_name -> torpor.peer.Place
 	11, // 11: torpor.peer.Attempt.trace:type_name -> torpor.peer.TraceParent
@@ -5446,95 +5548,96 @@ var file_peer_proto_depIdxs = []int32{
 	13, // 15: torpor.peer.Request.series:type_name -> torpor.peer.Series
 	14, // 16: torpor.peer.Request.fork_targets:type_name -> torpor.peer.ForkTargets
 	15, // 17: torpor.peer.Request.reboot:type_name -> torpor.peer.Reboot
-	16, // 18: torpor.peer.Request.limits:type_name -> torpor.peer.LimitChange
-	16, // 19: torpor.peer.ForkTargets.limits:type_name -> torpor.peer.LimitChange
-	17, // 20: torpor.peer.ForkTargets.expiry:type_name -> torpor.peer.Expiry
-	18, // 21: torpor.peer.Reboot.rewind:type_name -> torpor.peer.Rewind
-	19, // 22: torpor.peer.Reboot.timers:type_name -> torpor.peer.Timer
-	20, // 23: torpor.peer.LimitChange.to:type_name -> torpor.peer.Limits
-	20, // 24: torpor.peer.LimitChange.template:type_name -> torpor.peer.Limits
-	21, // 25: torpor.peer.LimitChange.ceiling:type_name -> torpor.peer.Ceiling
-	22, // 26: torpor.peer.Rewind.root:type_name -> torpor.peer.Root
-	23, // 27: torpor.peer.Timer.away:type_name -> torpor.peer.Absence
-	24, // 28: torpor.peer.Limits.egress_headers:type_name -> torpor.peer.EgressHeader
-	25, // 29: torpor.peer.Root.pack:type_name -> torpor.peer.PackID
-	10, // 30: torpor.peer.Prefetch.record:type_name -> torpor.peer.Record
-	33, // 31: torpor.peer.Claims.claims:type_name -> torpor.peer.WorkerClaim
-	69, // 32: torpor.peer.Permits.value:type_name -> torpor.peer.Permits.ValueEntry
-	36, // 33: torpor.peer.OutputRange.from:type_name -> torpor.peer.GuestlogPosition
-	37, // 34: torpor.peer.ChunkList.value:type_name -> torpor.peer.Chunk
-	36, // 35: torpor.peer.Chunk.position:type_name -> torpor.peer.GuestlogPosition
-	40, // 36: torpor.peer.Held.holder:type_name -> torpor.peer.Holder
-	41, // 37: torpor.peer.ProgressList.value:type_name -> torpor.peer.Progress
-	40, // 38: torpor.peer.Relay.holder:type_name -> torpor.peer.Holder
-	40, // 39: torpor.peer.Holding.holder:type_name -> torpor.peer.Holder
-	70, // 40: torpor.peer.Histogram.value:type_name -> torpor.peer.Histogram.ValueEntry
-	50, // 41: torpor.peer.Report.node_overview:type_name -> torpor.peer.NodeOverview
-	51, // 42: torpor.peer.Report.longest:type_name -> torpor.peer.Mailbox
-	48, // 43: torpor.peer.Report.wakes:type_name -> torpor.peer.Histogram
-	52, // 44: torpor.peer.Report.refusals:type_name -> torpor.peer.Refusals
-	53, // 45: torpor.peer.Report.rollbacks:type_name -> torpor.peer.Rollback
-	54, // 46: torpor.peer.Report.copies:type_name -> torpor.peer.Copy
-	55, // 47: torpor.peer.NodeOverview.running:type_name -> torpor.peer.Worker
-	57, // 48: torpor.peer.Overview.actors:type_name -> torpor.peer.Census
-	58, // 49: torpor.peer.Overview.wakes:type_name -> torpor.peer.Wakes
-	59, // 50: torpor.peer.Overview.queues:type_name -> torpor.peer.Queues
-	50, // 51: torpor.peer.Overview.nodes:type_name -> torpor.peer.NodeOverview
-	60, // 52: torpor.peer.Overview.problems:type_name -> torpor.peer.Member
-	52, // 53: torpor.peer.Overview.refusals:type_name -> torpor.peer.Refusals
-	53, // 54: torpor.peer.Overview.rollbacks:type_name -> torpor.peer.Rollback
-	51, // 55: torpor.peer.Queues.longest:type_name -> torpor.peer.Mailbox
-	60, // 56: torpor.peer.MemberList.value:type_name -> torpor.peer.Member
-	64, // 57: torpor.peer.Shortage.short:type_name -> torpor.peer.ShortVolume
-	67, // 58: torpor.peer.WakeTimesList.value:type_name -> torpor.peer.WakeTimes
-	5,  // 59: torpor.peer.Header.ValueEntry.value:type_name -> torpor.peer.Texts
-	9,  // 60: torpor.peer.Node.serve:input_type -> torpor.peer.Attempt
-	26, // 61: torpor.peer.Node.drop:input_type -> torpor.peer.Drop
-	29, // 62: torpor.peer.Node.prefetch:input_type -> torpor.peer.Prefetch
-	30, // 63: torpor.peer.Node.drain:input_type -> torpor.peer.Drain
-	28, // 64: torpor.peer.Node.load:input_type -> torpor.peer.Flag
-	31, // 65: torpor.peer.Node.permits:input_type -> torpor.peer.Claims
-	34, // 66: torpor.peer.Node.output:input_type -> torpor.peer.OutputRange
-	38, // 67: torpor.peer.Node.held:input_type -> torpor.peer.Held
-	42, // 68: torpor.peer.Node.reach:input_type -> torpor.peer.Reach
-	43, // 69: torpor.peer.Node.relay:input_type -> torpor.peer.Relay
-	45, // 70: torpor.peer.Node.holding:input_type -> torpor.peer.ID
-	46, // 71: torpor.peer.Node.note_holding:input_type -> torpor.peer.Holding
-	47, // 72: torpor.peer.Node.report:input_type -> torpor.peer.Sample
-	28, // 73: torpor.peer.Node.overview:input_type -> torpor.peer.Flag
-	62, // 74: torpor.peer.Node.shortage:input_type -> torpor.peer.ShortageQuery
-	65, // 75: torpor.peer.Node.wakes:input_type -> torpor.peer.UID
-	28, // 76: torpor.peer.Node.steady:input_type -> torpor.peer.Flag
-	44, // 77: torpor.peer.Node.prepare:input_type -> torpor.peer.Prepare
-	60, // 78: torpor.peer.Node.note_router:input_type -> torpor.peer.Member
-	28, // 79: torpor.peer.Node.routers:input_type -> torpor.peer.Flag
-	28, // 80: torpor.peer.Node.tunnel:input_type -> torpor.peer.Flag
-	1,  // 81: torpor.peer.Node.serve:output_type -> torpor.peer.Event
-	27, // 82: torpor.peer.Node.drop:output_type -> torpor.peer.Nothing
-	27, // 83: torpor.peer.Node.prefetch:output_type -> torpor.peer.Nothing
-	27, // 84: torpor.peer.Node.drain:output_type -> torpor.peer.Nothing
-	2,  // 85: torpor.peer.Node.load:output_type -> torpor.peer.Load
-	32, // 86: torpor.peer.Node.permits:output_type -> torpor.peer.Permits
-	35, // 87: torpor.peer.Node.output:output_type -> torpor.peer.ChunkList
-	39, // 88: torpor.peer.Node.held:output_type -> torpor.peer.ProgressList
-	28, // 89: torpor.peer.Node.reach:output_type -> torpor.peer.Flag
-	28, // 90: torpor.peer.Node.relay:output_type -> torpor.peer.Flag
-	46, // 91: torpor.peer.Node.holding:output_type -> torpor.peer.Holding
-	28, // 92: torpor.peer.Node.note_holding:output_type -> torpor.peer.Flag
-	49, // 93: torpor.peer.Node.report:output_type -> torpor.peer.Report
-	56, // 94: torpor.peer.Node.overview:output_type -> torpor.peer.Overview
-	63, // 95: torpor.peer.Node.shortage:output_type -> torpor.peer.Shortage
-	66, // 96: torpor.peer.Node.wakes:output_type -> torpor.peer.WakeTimesList
-	28, // 97: torpor.peer.Node.steady:output_type -> torpor.peer.Flag
-	28, // 98: torpor.peer.Node.prepare:output_type -> torpor.peer.Flag
-	28, // 99: torpor.peer.Node.note_router:output_type -> torpor.peer.Flag
-	61, // 100: torpor.peer.Node.routers:output_type -> torpor.peer.MemberList
-	27, // 101: torpor.peer.Node.tunnel:output_type -> torpor.peer.Nothing
-	81, // [81:102] is the sub-list for method output_type
-	60, // [60:81] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	17, // 18: torpor.peer.Request.limits:type_name -> torpor.peer.LimitChange
+	17, // 19: torpor.peer.ForkTargets.limits:type_name -> torpor.peer.LimitChange
+	18, // 20: torpor.peer.ForkTargets.expiry:type_name -> torpor.peer.Expiry
+	19, // 21: torpor.peer.Reboot.rewind:type_name -> torpor.peer.Rewind
+	20, // 22: torpor.peer.Reboot.timers:type_name -> torpor.peer.Timer
+	16, // 23: torpor.peer.Reboot.onto:type_name -> torpor.peer.Onto
+	21, // 24: torpor.peer.LimitChange.to:type_name -> torpor.peer.Limits
+	21, // 25: torpor.peer.LimitChange.template:type_name -> torpor.peer.Limits
+	22, // 26: torpor.peer.LimitChange.ceiling:type_name -> torpor.peer.Ceiling
+	23, // 27: torpor.peer.Rewind.root:type_name -> torpor.peer.Root
+	24, // 28: torpor.peer.Timer.away:type_name -> torpor.peer.Absence
+	25, // 29: torpor.peer.Limits.egress_headers:type_name -> torpor.peer.EgressHeader
+	26, // 30: torpor.peer.Root.pack:type_name -> torpor.peer.PackID
+	10, // 31: torpor.peer.Prefetch.record:type_name -> torpor.peer.Record
+	34, // 32: torpor.peer.Claims.claims:type_name -> torpor.peer.WorkerClaim
+	70, // 33: torpor.peer.Permits.value:type_name -> torpor.peer.Permits.ValueEntry
+	37, // 34: torpor.peer.OutputRange.from:type_name -> torpor.peer.GuestlogPosition
+	38, // 35: torpor.peer.ChunkList.value:type_name -> torpor.peer.Chunk
+	37, // 36: torpor.peer.Chunk.position:type_name -> torpor.peer.GuestlogPosition
+	41, // 37: torpor.peer.Held.holder:type_name -> torpor.peer.Holder
+	42, // 38: torpor.peer.ProgressList.value:type_name -> torpor.peer.Progress
+	41, // 39: torpor.peer.Relay.holder:type_name -> torpor.peer.Holder
+	41, // 40: torpor.peer.Holding.holder:type_name -> torpor.peer.Holder
+	71, // 41: torpor.peer.Histogram.value:type_name -> torpor.peer.Histogram.ValueEntry
+	51, // 42: torpor.peer.Report.node_overview:type_name -> torpor.peer.NodeOverview
+	52, // 43: torpor.peer.Report.longest:type_name -> torpor.peer.Mailbox
+	49, // 44: torpor.peer.Report.wakes:type_name -> torpor.peer.Histogram
+	53, // 45: torpor.peer.Report.refusals:type_name -> torpor.peer.Refusals
+	54, // 46: torpor.peer.Report.rollbacks:type_name -> torpor.peer.Rollback
+	55, // 47: torpor.peer.Report.copies:type_name -> torpor.peer.Copy
+	56, // 48: torpor.peer.NodeOverview.running:type_name -> torpor.peer.Worker
+	58, // 49: torpor.peer.Overview.actors:type_name -> torpor.peer.Census
+	59, // 50: torpor.peer.Overview.wakes:type_name -> torpor.peer.Wakes
+	60, // 51: torpor.peer.Overview.queues:type_name -> torpor.peer.Queues
+	51, // 52: torpor.peer.Overview.nodes:type_name -> torpor.peer.NodeOverview
+	61, // 53: torpor.peer.Overview.problems:type_name -> torpor.peer.Member
+	53, // 54: torpor.peer.Overview.refusals:type_name -> torpor.peer.Refusals
+	54, // 55: torpor.peer.Overview.rollbacks:type_name -> torpor.peer.Rollback
+	52, // 56: torpor.peer.Queues.longest:type_name -> torpor.peer.Mailbox
+	61, // 57: torpor.peer.MemberList.value:type_name -> torpor.peer.Member
+	65, // 58: torpor.peer.Shortage.short:type_name -> torpor.peer.ShortVolume
+	68, // 59: torpor.peer.WakeTimesList.value:type_name -> torpor.peer.WakeTimes
+	5,  // 60: torpor.peer.Header.ValueEntry.value:type_name -> torpor.peer.Texts
+	9,  // 61: torpor.peer.Node.serve:input_type -> torpor.peer.Attempt
+	27, // 62: torpor.peer.Node.drop:input_type -> torpor.peer.Drop
+	30, // 63: torpor.peer.Node.prefetch:input_type -> torpor.peer.Prefetch
+	31, // 64: torpor.peer.Node.drain:input_type -> torpor.peer.Drain
+	29, // 65: torpor.peer.Node.load:input_type -> torpor.peer.Flag
+	32, // 66: torpor.peer.Node.permits:input_type -> torpor.peer.Claims
+	35, // 67: torpor.peer.Node.output:input_type -> torpor.peer.OutputRange
+	39, // 68: torpor.peer.Node.held:input_type -> torpor.peer.Held
+	43, // 69: torpor.peer.Node.reach:input_type -> torpor.peer.Reach
+	44, // 70: torpor.peer.Node.relay:input_type -> torpor.peer.Relay
+	46, // 71: torpor.peer.Node.holding:input_type -> torpor.peer.ID
+	47, // 72: torpor.peer.Node.note_holding:input_type -> torpor.peer.Holding
+	48, // 73: torpor.peer.Node.report:input_type -> torpor.peer.Sample
+	29, // 74: torpor.peer.Node.overview:input_type -> torpor.peer.Flag
+	63, // 75: torpor.peer.Node.shortage:input_type -> torpor.peer.ShortageQuery
+	66, // 76: torpor.peer.Node.wakes:input_type -> torpor.peer.UID
+	29, // 77: torpor.peer.Node.steady:input_type -> torpor.peer.Flag
+	45, // 78: torpor.peer.Node.prepare:input_type -> torpor.peer.Prepare
+	61, // 79: torpor.peer.Node.note_router:input_type -> torpor.peer.Member
+	29, // 80: torpor.peer.Node.routers:input_type -> torpor.peer.Flag
+	29, // 81: torpor.peer.Node.tunnel:input_type -> torpor.peer.Flag
+	1,  // 82: torpor.peer.Node.serve:output_type -> torpor.peer.Event
+	28, // 83: torpor.peer.Node.drop:output_type -> torpor.peer.Nothing
+	28, // 84: torpor.peer.Node.prefetch:output_type -> torpor.peer.Nothing
+	28, // 85: torpor.peer.Node.drain:output_type -> torpor.peer.Nothing
+	2,  // 86: torpor.peer.Node.load:output_type -> torpor.peer.Load
+	33, // 87: torpor.peer.Node.permits:output_type -> torpor.peer.Permits
+	36, // 88: torpor.peer.Node.output:output_type -> torpor.peer.ChunkList
+	40, // 89: torpor.peer.Node.held:output_type -> torpor.peer.ProgressList
+	29, // 90: torpor.peer.Node.reach:output_type -> torpor.peer.Flag
+	29, // 91: torpor.peer.Node.relay:output_type -> torpor.peer.Flag
+	47, // 92: torpor.peer.Node.holding:output_type -> torpor.peer.Holding
+	29, // 93: torpor.peer.Node.note_holding:output_type -> torpor.peer.Flag
+	50, // 94: torpor.peer.Node.report:output_type -> torpor.peer.Report
+	57, // 95: torpor.peer.Node.overview:output_type -> torpor.peer.Overview
+	64, // 96: torpor.peer.Node.shortage:output_type -> torpor.peer.Shortage
+	67, // 97: torpor.peer.Node.wakes:output_type -> torpor.peer.WakeTimesList
+	29, // 98: torpor.peer.Node.steady:output_type -> torpor.peer.Flag
+	29, // 99: torpor.peer.Node.prepare:output_type -> torpor.peer.Flag
+	29, // 100: torpor.peer.Node.note_router:output_type -> torpor.peer.Flag
+	62, // 101: torpor.peer.Node.routers:output_type -> torpor.peer.MemberList
+	28, // 102: torpor.peer.Node.tunnel:output_type -> torpor.peer.Nothing
+	82, // [82:103] is the sub-list for method output_type
+	61, // [61:82] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5548,7 +5651,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

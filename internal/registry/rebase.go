@@ -1,0 +1,141 @@
+package registry
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
+)
+
+// An actor's uid ends as that of its first template does, and its userKey lies among that template's users for life.
+// While it has another template, the value of that key begins with leftMark, and a rebasedKey keeps the other template.
+
+// leftMark sorts after the first byte of every id.
+const leftMark = "~"
+
+func idOfUser(value []byte) actor.ID { return actor.ID(bytes.TrimPrefix(value, []byte(leftMark))) }
+
+func hasLeftFamily(rec actor.Record) bool { return familyOf(rec.TemplateFamily()) != familyOf(rec.UID) }
+
+// PlanRebase returns the template of a name, as the actor would get it. The error may be a *CopyNeeded.
+func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name string) (actor.Onto, error) {
+	t, err := ts.ParentFor(ctx, string(rec.ID), name, actor.UID{})
+	if err != nil {
+		return actor.Onto{}, err
+	}
+	if t.Snapshot || t.Replaced && !t.Copy || actor.IsBuilders(t.Name) {
+		return actor.Onto{}, actor.Errorf(actor.Conflict, "%q is a snapshot, an earlier build or a step of one: make a template of it", name)
+	}
+	accounts, err := ts.r.Tenants().Owning(ctx, rec.ID)
+	if err != nil {
+		return actor.Onto{}, err
+	}
+	onto := actor.Onto{Template: t.Name, UID: t.UID, TemplateDisk: t.Disk, LeastDisk: t.Disk}
+	return onto, accounts.checkCeiling(ctx, onto.Apply(rec), t)
+}
+
+// ontoForRewind returns the template that an actor needs for one of its snapshots, unless that is the one which it has.
+// If the snapshot's own template has been deleted, the snapshot takes its place.
+func (ts Templates) ontoForRewind(ctx context.Context, rec actor.Record, snapshot actor.Template) (actor.Onto, error) {
+	then := actor.Record{UID: rec.UID, Template: snapshot.OfTemplate, TemplateUID: snapshot.OfTemplateUID}
+	if familyOf(then.TemplateFamily()) == familyOf(rec.TemplateFamily()) {
+		return actor.Onto{}, nil
+	}
+	t, err := ts.read(ctx, then)
+	t.Name = snapshot.OfTemplate
+	if actor.CodeOf(err) == actor.NotFound {
+		t, err = snapshot, nil
+	}
+	return actor.Onto{Template: t.Name, UID: t.UID, TemplateDisk: t.Disk, LeastDisk: snapshot.Disk}, err
+}
+
+// withRebase adds to a step's transaction all that a change of template changes outside the record.
+// It returns an error if one of the conditions that it adds would fail.
+func (r *Registry) withRebase(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
+	rec, plan := s.Record, s.Rebase
+	snapshot := cmp.Or(plan.Snapshot, new(ownership.ForkPlan))
+	resp, err := r.read(ctx, get(ownerKey(rec.TemplateUID)), get(templatePrefix+snapshot.Snapshot), get(workspaceKey(rec.ID)))
+	switch {
+	case err != nil:
+		return err
+	case one(resp, 0) == nil:
+		return actor.Errorf(actor.Conflict, "the actor stays as it is, since template %q has been deleted meanwhile", rec.Template)
+	case one(resp, 1) != nil:
+		return actor.Errorf(actor.Conflict, "the actor stays as it is, since the name of its snapshot, %q, is taken", snapshot.Snapshot)
+	}
+	txn.Compare = append(txn.Compare, present(ownerKey(rec.TemplateUID)), unchanged(workspaceKey(rec.ID), one(resp, 2).GetModRevision()))
+
+	user := []byte(rec.ID)
+	var ops []*pb.RequestOp
+	if hasLeftFamily(rec) {
+		ops = do(put(rebasedKey(rec), user))
+		user = append([]byte(leftMark), user...)
+	}
+	ops = append(ops, put(userKey(rec.UID), user))
+	if rebasedKey(plan.Before) != rebasedKey(rec) {
+		ops = append(ops, del(rebasedKey(plan.Before)))
+	}
+	if kv := one(resp, 2); kv != nil {
+		w, err := decodeJSON[Workspace](kv)
+		if err != nil {
+			return err
+		}
+		w.Template, w.TemplateUID = rec.Template, rec.TemplateUID
+		ops = append(ops, put(workspaceKey(rec.ID), encodeJSON(w)))
+	}
+	if plan.Snapshot != nil {
+		snapshot := *plan.Snapshot
+		snapshot.Admission = ownership.Admission{} // The tenant had room when the plan was made.
+		made, err := forkTxn(plan.Before, snapshot, nil)
+		if err != nil {
+			return err
+		}
+		txn.Compare = append(txn.Compare, made.Compare...)
+		ops = append(ops, made.Success...)
+	}
+	txn.Success = slices.Concat(folded(ops), txn.Success)
+	return nil
+}
+
+// unused returns the conditions under which no actor uses t, and the writes that must go with its deletion.
+// It is Conflict if one does now. The conditions check this too, but read every user to do so.
+func (ts Templates) unused(ctx context.Context, t actor.Template) ([]*pb.Compare, []*pb.RequestOp, error) {
+	inUse := func(by []byte) error {
+		return actor.Errorf(actor.Conflict, "template %q is in use: delete its actors first, such as %q", t.Name, by)
+	}
+	if rebased, _, err := ts.r.page(ctx, rebasedOnto(t.UID), 1); err != nil {
+		return nil, nil, err
+	} else if len(rebased) > 0 {
+		return nil, nil, inUse(rebased[0].Value)
+	}
+	rest := usersOf(t.UID)
+	someLeft := false
+	for limit, more := 1, true; more; limit = 1000 {
+		users, hasMore, err := ts.r.page(ctx, rest, limit)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, kv := range users {
+			if !bytes.HasPrefix(kv.Value, []byte(leftMark)) {
+				return nil, nil, inUse(kv.Value)
+			}
+			someLeft = true
+			rest = rest.beyond(string(kv.Key))
+		}
+		more = hasMore
+	}
+	all := usersOf(t.UID)
+	if !someLeft {
+		return when(empty(rebasedOnto(t.UID)), empty(all)), nil, nil
+	}
+	allLeft := &pb.Compare{
+		Key: []byte(all.from), RangeEnd: []byte(all.to),
+		Target: pb.Compare_VALUE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_Value{Value: []byte(leftMark)},
+	}
+	return when(empty(rebasedOnto(t.UID)), allLeft), do(put(leftFamilyKey(t.UID), nil)), nil
+}
