@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -65,7 +66,10 @@ func templateCreateCommand() *cobra.Command {
 		if *fromBase && !flags.Changed("disk") {
 			spec.Disk = base.Spec().Disk
 		}
-		if *withAgent {
+		// The build cache stores each layer once, and its steps have the guest agent. A command line that was installed alone has none.
+		agent, noAgent := agentProgram()
+		byLayers := src.Image != "" && !*fromBase && noAgent == nil
+		if *withAgent && !byLayers {
 			if err := addAgent(&src, *fromBase); err != nil {
 				return result{}, err
 			}
@@ -78,7 +82,7 @@ func templateCreateCommand() *cobra.Command {
 		}
 		from := cmp.Or(src.Path, src.Image)
 		progress(cmd).Say("Opening %s", from)
-		files, image, err := rootfs.Open(cmd.Context(), src)
+		files, image, layers, err := openFiles(cmd.Context(), src, byLayers, *withAgent)
 		if err != nil {
 			return result{}, err
 		}
@@ -116,12 +120,43 @@ func templateCreateCommand() *cobra.Command {
 		if _, err := c.Templates(cmd.Context()); err != nil {
 			return result{}, err
 		}
-		t, err := upload(cmd, c, name, client.TemplateRequest{Spec: spec, Provenance: provenanceOf(from, image.Digest), Replace: *replace}, files)
+		var t client.Template
+		req := client.TemplateRequest{Spec: spec, Provenance: provenanceOf(from, image.Digest), Replace: *replace}
+		put := func(req client.TemplateRequest) (err error) {
+			t, err = upload(cmd, c, name, req, files)
+			return err
+		}
+		// The layers may take long, so a name that is taken is refused first.
+		if _, free := c.Template(cmd.Context(), name); byLayers && (free != nil || *replace) {
+			progress(cmd).Say("Importing the layers of %s that the cluster lacks", from)
+			b := builder.Builder{API: c, Agent: agent, Log: io.Discard}
+			err = b.OverLayers(cmd.Context(), from, layers, req, put)
+		} else {
+			err = put(req)
+		}
 		if err != nil && !flags.Changed("port") && strings.Contains(err.Error(), fmt.Sprint("port ", spec.Port)) && len(image.Ports) > 0 {
 			err = fmt.Errorf("%w\nThe image exposes the ports %v: choose one with --port", err, image.Ports)
 		}
 		return says(t, "Created template %s", name), err
 	})
+}
+
+// openFiles is rootfs.Open. With byLayers, the tar has only what goes over the image's layers, which are returned too.
+func openFiles(ctx context.Context, src rootfs.Source, byLayers, withAgent bool) (io.ReadCloser, rootfs.Image, []rootfs.Layer, error) {
+	if !byLayers {
+		files, image, err := rootfs.Open(ctx, src)
+		return files, image, nil, err
+	}
+	resolved, err := rootfs.Resolve(ctx, src)
+	if err != nil {
+		return nil, rootfs.Image{}, nil, err
+	}
+	var remove []string
+	if !withAgent {
+		remove = []string{path.Dir(protocol.Program)}
+	}
+	files, image, err := resolved.OpenRest(ctx, src, remove...)
+	return files, image, resolved.Layers, err
 }
 
 // specFlags adds the flags that set a template's limits and environment. Their defaults are what spec has.

@@ -62,3 +62,29 @@ func TestImagesThatShareLayersStoreThemOnce(t *testing.T) {
 		t.Errorf("the second image has a few bytes of its own, and took %d MiB", grown)
 	}
 }
+
+// It measures the shared store, and so does not run beside others.
+func TestCreatedTemplatesShareLayersToo(t *testing.T) {
+	noise := make([]byte, 30<<20)
+	rand.Read(noise)
+	common := layerOf(t, "noise", string(noise))
+	p := newProject(t)
+	var grown int64
+	for _, tag := range []string{"-created", "-created-too"} {
+		rig.Check(t, push(image+tag, v1.Config{}, common, layerOf(t, "own", tag)))
+		name := rig.NewName("created")
+		before := storedMiB()
+		p.torpor("template", "create", name, "--image", image+tag, "--", "python3", "-m", "http.server", "8080")
+		grown = storedMiB() - before
+		p.torpor("actor", "create", name, "--template", name)
+		contains(t, p.torpor("actor", "call", name, "/own", "--wait", "3m"), tag)
+		files := p.torpor("actor", "call", name, "/", "--wait", "3m")
+		if !strings.Contains(files, "noise") || strings.Contains(files, ".torpor") {
+			t.Errorf("it should have the lower layer, and no guest agent: %s", files)
+		}
+	}
+	if grown > 8 {
+		t.Errorf("the second image has a few bytes of its own, and took %d MiB", grown)
+	}
+	t.Logf("the second image took %d MiB", grown)
+}

@@ -72,14 +72,18 @@ func Open(ctx context.Context, src Source) (io.ReadCloser, Image, error) {
 	if len(src.Over) > 0 {
 		files = overlaid{files, src.Over}
 	}
+	return stream(ctx, files, image.folders, copies), image, nil
+}
 
+// stream returns the tar that write makes, and closes files once that has ended.
+func stream(ctx context.Context, files sourceTree, folders []string, copies []copyRule) io.ReadCloser {
 	r, w := io.Pipe()
 	go func() {
 		defer files.Close()
 		defer context.AfterFunc(ctx, func() { w.CloseWithError(ctx.Err()) })()
-		w.CloseWithError(write(w, files, image.folders, copies))
+		w.CloseWithError(write(w, files, folders, copies))
 	}()
-	return r, image, nil
+	return r
 }
 
 // sourceTree is a folder, an archive or an image: the files that the copies are added to.
