@@ -33,10 +33,23 @@ The options were judged by reading. Only the chosen ones were built.
 
 The library refuses a second replacement while the first process lives, which can be hours. A signal then waits for that. `SO_REUSEPORT` has no such limit, but resets the connections in the old socket's queue.
 
+## The rolls
+
+Both tests ran on three cores of a busy machine. The first has 12 restarts of a machine, six replacements of a router, two kills and the switch of format.
+
+| load | result |
+|---|---|
+| `torpor verify`, through two lone routers (1 run) | No promise was broken, and no call lacked its answer. Outside the kills, 1,366 plain calls had a p50 of 57 ms and a p99 of 1.85 s, and the slowest took 8.7 s. During them it took 8.9 s. |
+| E2B's SDK, through one (2 runs) | All long commands kept every line through six restarts and a replacement. Of 335 and 113 commands of 500 ms, the slowest took 4.9 and 2.2 s. |
+
+I read every refusal of a plain call in the first. All were the load's own: waits of under a second, deleted actors, and ids that were used again.
+The slowest times are those of [the rolls through nodes' routers](rolling-upgrades.md#the-rolls), where such calls waited behind moves.
+After each kill, the first actor answered in 0.64 and 0.65 s.
+
 ## Wrong guesses
 
 - The first upload through the tunnel ended in EOF. When a node ends a call, `net/http` closes the request's body, which was also the pipe that still had the answer to pass on.
-- I thought that a line in the manual could keep an operator from finishing an upgrade under an old router. My own test did so at its first run:
+- I thought that a line in the manual could keep an operator from finishing an upgrade under an old router. Both tests did so at their first run, and failed:
   a kept connection had begun a new long command in the old process, which stopped at the switch. So each process now tells two nodes its format every second, and the switch is refused.
 - I meant to lock a folder, as every other role does. Its successor could not have had the lock. `torpor up` finds a router's processes by their arguments.
 

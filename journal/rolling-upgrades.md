@@ -98,6 +98,6 @@ Under E2B's SDK, long commands in two sandboxes kept every line through six rest
 
 ## What stands in the way now
 
-- A stream dies with its router, 30 s after that node's SIGTERM. That needs a router that is a process of its own.
+- A stream dies with its router, 30 s after that node's SIGTERM. That needs [a router that is a process of its own](lone-routers.md).
 - A stop takes 30 s whenever a guest makes one outbound call after another.
 - The second build differs only in its number, so no gated feature has been played. The first real raise should roll from the last release in this test.

@@ -206,7 +206,6 @@ func logSlowest(t *testing.T, h *checker.History) {
 				}
 			default:
 				others[op.Code+string(op.Failure)]++
-				t.Logf("%s: %s", &op, op.Detail)
 			}
 		}
 		slices.Sort(times)
