@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: deploy/release.sh BIN OUT
-# Packs a built bin/ as an archive and a Debian package, with their checksums. Run it from the top of the repository.
+# Packs a built bin/ as an archive, a Debian package and an OCI image, with their checksums.
+# Run it from the top of the repository, after `make release-tools`.
 set -euo pipefail
 umask 022
 bin=$1
@@ -31,11 +32,13 @@ copy_documents() {
 	cp -r deploy/systemd deploy/udev deploy/prometheus "$1/deploy/"
 }
 
+pack() { tar --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" "$@"; }
+
 make_archive() {
 	local name=torpor-$version-linux-amd64
 	copy_install "$stage/$name/bin"
 	copy_documents "$stage/$name"
-	tar -C "$stage" --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" -czf "$out/$name.tar.gz" "$name"
+	pack -C "$stage" -czf "$out/$name.tar.gz" "$name"
 }
 
 make_package() {
@@ -52,8 +55,22 @@ make_package() {
 	dpkg-deb --root-owner-group -Zgzip -z6 --build "$root" "$out" >/dev/null
 }
 
+make_image() {
+	local root=$stage/image
+	copy_install "$root/opt/torpor"
+	install -Dm644 -t "$root/usr/share/doc/torpor" LICENSE
+	pack -C "$root" -cf "$stage/layer.tar" .
+	rm -r "$root"
+	build/oci-image "$stage/layout" "$version" build/image-os.tar "$stage/layer.tar"
+	rm "$stage/layer.tar"
+	pack -C "$stage/layout" -cf "$out/torpor-$version-linux-amd64.oci.tar" oci-layout index.json blobs
+}
+
 make_archive &
+archive=$!
+make_image &
 make_package
+wait $archive
 wait $!
 cd "$out"
 sha256sum torpor* | tee SHA256SUMS

@@ -26,7 +26,12 @@ const example = `
 func TestAReleaseInstallsAndRunsTheFirstExample(t *testing.T) {
 	out := rig.TempDir(t)
 	must(t, rig.Root, "deploy/release.sh bin "+out)
-	rig.Equal(t, "files with the right checksum", strings.Count(must(t, out, "sha256sum -c SHA256SUMS"), ": OK"), 2)
+	rig.Equal(t, "files with the right checksum", strings.Count(must(t, out, "sha256sum -c SHA256SUMS"), ": OK"), 3)
+
+	t.Run("image", func(t *testing.T) {
+		t.Parallel()
+		runImage(t, out+"/*.oci.tar")
+	})
 
 	t.Run("archive", func(t *testing.T) {
 		t.Parallel()
