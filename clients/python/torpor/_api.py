@@ -50,9 +50,9 @@ class AsyncAPI:
         """Hint that a request is coming, so that the actor is brought into RAM."""
         await self._transport.call('POST', f'/v1/actors/{segment(id)}/prefetch', None, headers)
 
-    async def reboot_actor(self, id: str, *, rescue: bool | None = None, build: str | None = None, headers: Mapping[str, str] | None = None) -> models.RebootActorAnswer:
+    async def reboot_actor(self, id: str, body: models.RebootActorBody | None = None, *, rescue: bool | None = None, build: str | None = None, headers: Mapping[str, str] | None = None) -> models.RebootActorAnswer:
         """End an actor's processes, and start its command afresh on the same files."""
-        return cast(models.RebootActorAnswer, await self._transport.call('POST', with_query(f'/v1/actors/{segment(id)}/reboot', {'rescue': rescue, 'build': build}), None, headers))
+        return cast(models.RebootActorAnswer, await self._transport.call('POST', with_query(f'/v1/actors/{segment(id)}/reboot', {'rescue': rescue, 'build': build}), body, headers))
 
     async def rewind_actor(self, id: str, body: models.RewindActorBody, *, headers: Mapping[str, str] | None = None) -> models.RewindActorAnswer:
         """Take an actor back to one of its snapshots or fallbacks, under the same id."""

@@ -56,9 +56,9 @@ class API(_loop.Blocking[AsyncAPI]):
         """Hint that a request is coming, so that the actor is brought into RAM."""
         _loop.run(self._inner.prefetch_actor(id, headers=headers))
 
-    def reboot_actor(self, id: str, *, rescue: bool | None=None, build: str | None=None, headers: Mapping[str, str] | None=None) -> models.RebootActorAnswer:
+    def reboot_actor(self, id: str, body: models.RebootActorBody | None=None, *, rescue: bool | None=None, build: str | None=None, headers: Mapping[str, str] | None=None) -> models.RebootActorAnswer:
         """End an actor's processes, and start its command afresh on the same files."""
-        return _loop.run(self._inner.reboot_actor(id, rescue=rescue, build=build, headers=headers))
+        return _loop.run(self._inner.reboot_actor(id, body, rescue=rescue, build=build, headers=headers))
 
     def rewind_actor(self, id: str, body: models.RewindActorBody, *, headers: Mapping[str, str] | None=None) -> models.RewindActorAnswer:
         """Take an actor back to one of its snapshots or fallbacks, under the same id."""

@@ -408,12 +408,20 @@ class CheckpointAnswer(TypedDict):
     checkpoint: int
 
 
+class RebootActorBody(TypedDict):
+    template: str
+    keep: list[str]
+    'The absolute paths that the actor keeps.'
+
+
 class RebootActorAnswer(TypedDict):
     checkpoint: int
     started: bool
     'The new command was seen to listen.'
     problem: NotRequired[str]
     'Why it was not.'
+    snapshot: NotRequired[str]
+    'The snapshot of the actor as it was before it got another template.'
 
 
 class RewindActorBody(TypedDict):

@@ -1549,7 +1549,16 @@ export interface operations {
             };
             cookie?: never;
         };
-        requestBody?: never;
+        /** @description Gives the actor another template. It takes an admin's or a tenant's token. */
+        requestBody?: {
+            content: {
+                "application/json": {
+                    template: string;
+                    /** @description The absolute paths that the actor keeps. */
+                    keep: string[];
+                };
+            };
+        };
         responses: {
             /** @description A checkpoint that holds only the files is complete. */
             200: {
@@ -1564,6 +1573,8 @@ export interface operations {
                         started: boolean;
                         /** @description Why it was not. */
                         problem?: string;
+                        /** @description The snapshot of the actor as it was before it got another template. */
+                        snapshot?: string;
                     };
                 };
             };
