@@ -144,7 +144,7 @@ type daemon struct {
 	registry *registry.Registry
 	// logged is the registry as the node uses it. It is nil in a cluster that has no keepers.
 	logged *logged.Registry
-	// nodesHaveLogs is set if the cluster has keepers.
+	// nodesHaveLogs is set in a lone router whose cluster has keepers.
 	nodesHaveLogs bool
 	// addresses has those of the cluster's machines, which guests may not reach.
 	addresses clusterAddresses

@@ -30,7 +30,6 @@ func (d *daemon) useLog(cfg *node.Config) {
 		return
 	}
 	d.logged = logged.New(logged.Config{Self: d.self.Holder, Registry: d.registry, Keepers: d.logClient, Lease: d.Lease, Log: d.Log})
-	d.nodesHaveLogs = true
 	cfg.Registry = d.logged
 	cfg.HasLog = d.logged.HasLog
 }
@@ -117,7 +116,7 @@ func (d *daemon) warnHolder(ctx context.Context, rec actor.Record) error {
 // catchUp raises the epoch and the seq in each held record to those that its holder has given out, if that answers.
 // It returns the actors whose records may still lag: their holders are silent, or have let them go since the records were read.
 func (d *daemon) catchUp(ctx context.Context, recs []actor.Record) (stale map[actor.UID]bool) {
-	if !d.nodesHaveLogs {
+	if d.logged == nil && !d.nodesHaveLogs {
 		return nil
 	}
 	byHolder := map[actor.Holder][]*actor.Record{}
