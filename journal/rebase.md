@@ -42,6 +42,15 @@ An actor's uid ends as its template's does. One index therefore finds both an ac
 | Leave the key, and so keep the old template for the actor's life | The point of a security update is to be rid of it. |
 | **Mark the key's value, and add a key under the new template** | Chosen. etcd can compare every value in a range, so a deletion is conditional on all users being marked. |
 
+## Times
+
+One node with three cores of a busy machine, from the command line's start to its end, with the trial and the real boot of a guest agent:
+
+| kept | seconds |
+|---|---|
+| an empty folder, of an actor that is awake (1 run) | 0.10 |
+| 125 MiB of random bytes in 4,000 files, of one that sleeps (3 runs) | 2.9, 3.4 and 3.3 |
+
 ## Not done
 
 `torpor verify` makes no rebases, as it makes no reboots. The timeline and webhooks call one a reboot. The kept paths are stored again, though the snapshot has the same bytes.

@@ -61,6 +61,7 @@ var groups = []group{
 	{"builder", []string{"client", "template", "support", "agent/protocol", "agent/step"}},
 	{"admin", []string{"client", "registry", "storage", "sandbox", "template", "auth", "policy", "support/wait", "support/textfile",
 		"support/stopsignal"}},
+	{"deploy", nil},
 }
 
 // unrestricted lists the folders whose packages may import anything. No group may import them.

@@ -54,7 +54,7 @@ func runImage(t *testing.T, archive string) {
 	}
 }
 
-// makePrivileged gives a bundle what docs/deploy.md has a container engine give it: --privileged, the host's /dev and network, and a volume.
+// makePrivileged gives a bundle what docs/deploy.md asks for: --privileged, the host's /dev and network, and a volume.
 func makePrivileged(t *testing.T, path, volume string) {
 	type object = map[string]any
 	var spec object
