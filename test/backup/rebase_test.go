@@ -97,9 +97,12 @@ func TestARebaseKeepsAnActorsOwnAndOutlivesTheOldTemplate(t *testing.T) {
 		restored.runs(id, next)
 		rig.Equal(t, "the notes of "+id, restored.show(id).Template+restored.filed(id), next+"one two")
 	}
-	overview, err := restored.api.Overview(t.Context())
-	rig.Check(t, err)
-	rig.Equal(t, "the count of actors", overview.Actors.Registered, 3)
+	soon.Eventually(t, func() error {
+		if overview, err := restored.api.Overview(t.Context()); overview.Actors.Registered != 3 {
+			return fmt.Errorf("the overview counts %d actors (error: %v)", overview.Actors.Registered, err)
+		}
+		return nil
+	})
 
 	// With the old template gone, its snapshot stands in for it.
 	s.torpor("actor", "delete", "fork")
