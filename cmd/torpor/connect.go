@@ -86,6 +86,19 @@ func retryingClient(cmd *cobra.Command, giveUp context.CancelCauseFunc) (*client
 	if err != nil {
 		return nil, err
 	}
+	c := withRetries(cmd, plain, func(err error) { progress(cmd).Say("Still trying: %v", err) })
+
+	// A router that refuses connections does not count as silent: it may be stopping, and still answer the requests that it has.
+	others := otherRouters(plain.URL)
+	probe := plain.Retrying(others...)
+	probe.KeepTrying = oneRound(others)
+	limit, _ := cmd.Flags().GetDuration("wait")
+	go watchForSilence(cmd.Context(), probe, max(limit, 10*time.Second), giveUp)
+	return c, nil
+}
+
+// withRetries returns a client that goes round the routers for as long as --wait says. onFailure is told of each try that fails.
+func withRetries(cmd *cobra.Command, plain *client.Client, onFailure func(error)) *client.Client {
 	var reached atomic.Bool
 	plain.HTTP.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, network, addr)
@@ -98,20 +111,14 @@ func retryingClient(cmd *cobra.Command, giveUp context.CancelCauseFunc) (*client
 	c := plain.Retrying(others...)
 	c.KeepTrying = func(err error, tries int, spent time.Duration) bool {
 		limit, _ := cmd.Flags().GetDuration("wait")
-		progress(cmd).Say("Still trying: %v", err)
+		onFailure(err)
 		if client.Code(err) == "" && tries <= len(others) {
 			return true // Some router has not been tried yet.
 		}
 		// If no router ever took a connection, the address is most likely a mistake, so the error is reported at once.
 		return spent < limit && (reached.Load() || cmd.Flags().Changed("wait"))
 	}
-
-	// A router that refuses connections does not count as silent: it may be stopping, and still answer the requests that it has.
-	probe := plain.Retrying(others...)
-	probe.KeepTrying = oneRound(others)
-	limit, _ := cmd.Flags().GetDuration("wait")
-	go watchForSilence(cmd.Context(), probe, max(limit, 10*time.Second), giveUp)
-	return c, nil
+	return c
 }
 
 // watchForSilence calls giveUp if a health check gets no answer within limit. A guest may take an hour

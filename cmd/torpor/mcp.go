@@ -29,8 +29,7 @@ It can do whatever TORPOR_TOKEN allows, so give it a token for one tenant or pre
 			return err
 		}
 		limit, _ := cmd.Flags().GetDuration("wait")
-		api := plain.Retrying(otherRouters(plain.URL)...)
-		api.KeepTrying = func(_ error, _ int, spent time.Duration) bool { return spent < limit }
+		api := withRetries(cmd, plain, func(error) {})
 		return mcpserver.New(api, release, limit).Run(cmd.Context(), &mcp.StdioTransport{})
 	}
 	return cmd

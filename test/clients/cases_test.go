@@ -14,6 +14,7 @@ import (
 var cases = map[string]func(*testing.T, *user, *links){
 	"a request whose answer is lost runs once":     lostAnswers,
 	"a silent link is left for another":            silentLink,
+	"a download leaves a link that falls silent":   stalledDownload,
 	"a call that is given up in doubt says so":     givenUp,
 	"a retry hides no rollback":                    crashBetweenAttempts,
 	"a session stays stopped until it accepts":     stoppedSession,
@@ -67,6 +68,14 @@ func silentLink(t *testing.T, u *user, l *links) {
 	l.plan(t, "/http/once", goSilent)
 	rig.Equal(t, "whether the answer is a replay", u.do(note("once")).Replayed, true)
 	u.hasNotes("", "once")
+}
+
+func stalledDownload(t *testing.T, u *user, l *links) {
+	file, want := randomFile(t, 1<<20)
+	u.do(step{Op: "write", Name: "/tmp/file", File: file})
+	u.connect(l.urls)
+	l.plan(t, "/http/files", stallAnswer)
+	rig.Equal(t, "the sum of the download", u.do(step{Op: "read", Name: "/tmp/file"}).Sum, want)
 }
 
 func givenUp(t *testing.T, u *user, l *links) {

@@ -22,6 +22,7 @@ const (
 	loseAnswer        // The call has its effect, and then the connection is reset.
 	cutAnswer         // The connection is reset after cutAfter bytes of the answer's body.
 	goSilent          // The call has its effect, and then the link carries nothing more, not even a reset.
+	stallAnswer       // The link goes silent after cutAfter bytes of the answer's body.
 	failAsProxy       // The call has its effect, and the client gets a load balancer's 502.
 	endToken          // The answer is lost, and the next attempt is refused, as if the token had ended meanwhile.
 	sayPutBack        // The answer is replaced by the refusal of a cluster that has gone back in time.
@@ -125,7 +126,7 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if resp.StatusCode/100 == 2 {
 		f = l.take(call, false)
 	}
-	if f != noFault && f != cutAnswer {
+	if f != noFault && f != cutAnswer && f != stallAnswer {
 		_, _ = io.Copy(io.Discard, resp.Body)
 		if meanwhile := l.meanwhile.Swap(nil); meanwhile != nil {
 			(*meanwhile)()
@@ -149,14 +150,19 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		l.silent.Store(true)
 		<-l.ended
 		return
-	case cutAnswer:
+	case cutAnswer, stallAnswer:
 		body = io.LimitReader(body, cutAfter)
 	}
 	for name, values := range resp.Header {
 		w.Header()[name] = values
 	}
 	w.WriteHeader(resp.StatusCode)
-	if _, err := io.Copy(flushing{w}, body); err != nil || f == cutAnswer {
+	_, err = io.Copy(flushing{w}, body)
+	if f == stallAnswer {
+		l.silent.Store(true)
+		<-l.ended
+	}
+	if err != nil || f != noFault {
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 from ._errors import AgentError, RollbackError, TorporError, unconfirmed
 from ._guest import BYTES, JSON, Backoff, Guest
 from ._stream import Stream, after_beginning
-from ._transport import encode, new_name
+from ._transport import as_bytes, encode, new_name
 
 INPUT_PART = 4 << 20
 SIGKILL = 9
@@ -66,7 +66,8 @@ class AsyncProcess:
         try:
             while (event := await self._stream.next()) is not None:
                 if raw := event.get("raw"):
-                    yield Output("stderr" if raw[0] else "stdout", raw[1])
+                    is_stderr, data = raw  # Pieces are joined, since each costs a blocking caller a switch of threads.
+                    yield Output("stderr" if is_stderr else "stdout", b"".join([data, *self._stream.more_output(is_stderr)]))
                 for channel, data in event.get("data", {}).items():  # An older agent sends output so.
                     yield Output("stderr" if channel == "stderr" else "stdout", base64.b64decode(data))
                 if end := event.get("end"):
@@ -85,7 +86,7 @@ class AsyncProcess:
 
     async def write(self, data: bytes | str) -> None:
         """Sends input, once. It raises BrokenPipeError if the command takes no more."""
-        data = data.encode() if isinstance(data, str) else data
+        data = as_bytes("data", data)
         for offset in range(0, len(data), INPUT_PART):
             await self._write_part(data[offset : offset + INPUT_PART])
 
@@ -153,7 +154,7 @@ async def start(
     return await follow(guest, START, dict(options, process=config), headers)
 
 
-async def finish(process: AsyncProcess, stdin: bytes | str | None) -> Result:
+async def finish(process: AsyncProcess, stdin: bytes | None) -> Result:
     """Gives a command its input, and waits for its end. If that fails or is cancelled, the command is killed."""
     waiting = asyncio.create_task(process.wait())
     tasks: list[asyncio.Task[object]] = [waiting]
@@ -177,7 +178,7 @@ async def finish(process: AsyncProcess, stdin: bytes | str | None) -> Result:
             task.cancel()
 
 
-async def _feed(process: AsyncProcess, stdin: bytes | str) -> None:
+async def _feed(process: AsyncProcess, stdin: bytes) -> None:
     """After an error the input stays open. If it were closed, the command would take a part of it for the whole."""
     try:
         with contextlib.suppress(BrokenPipeError):

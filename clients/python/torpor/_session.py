@@ -16,7 +16,7 @@ from ._errors import History, RollbackError, TorporError, unconfirmed
 from ._files import Entry
 from ._guest import Guest
 from ._process import AsyncProcess, Result
-from ._transport import KEY, Transport, encode, new_name, with_query
+from ._transport import KEY, Transport, as_bytes, encode, new_name, with_query
 
 REMEMBERED_ACTORS = 100_000
 
@@ -64,8 +64,6 @@ class AsyncSession:
             raise ValueError(f"the path {path!r} has a part that a URL would drop: ., .. or #")
         if content is not None and json is not None:
             raise ValueError("give content or json, and not both")
-        if not isinstance(content, (bytes, str, type(None))):
-            raise TypeError("content must be bytes or str, so that it can be sent again")
         sent = {"content-type": "application/json"} if json is not None else {}
         sent |= {name.lower(): value for name, value in (headers or {}).items()}
         sent[KEY] = key or sent.get(KEY) or new_name()
@@ -73,7 +71,7 @@ class AsyncSession:
             sent["torpor-port"] = str(port)
         if durable:
             sent["torpor-durable"] = "true"
-        body = content.encode() if isinstance(content, str) else content or encode(json)
+        body = encode(json) if content is None else as_bytes("content", content)
         try:
             async with asyncio.timeout(timeout):
                 bound = await self._begin()
@@ -137,6 +135,7 @@ class AsyncSession:
         timeout: float | None = None,
     ) -> Result:
         """Runs a command once, and waits for its end. A string is run by `sh -c`. It is killed after `timeout` seconds."""
+        stdin = None if stdin is None else as_bytes("stdin", stdin)
         process = await _process.start(await self._guest(user), command, cwd, env, timeout, stdin=stdin is not None)
         return await _process.finish(process, stdin)
 

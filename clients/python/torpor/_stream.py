@@ -63,6 +63,17 @@ class Stream:
                 return self._parse(*frame)
         return None
 
+    def more_output(self, is_stderr: bool) -> list[bytes]:
+        """Takes the raw output of one channel that comes next and has arrived already."""
+        pieces = []
+        channel_at = HEAD.size + RAW_HEAD.size - 1
+        buffer = self._buffer
+        while len(buffer) > channel_at and buffer[0] == FLAG_RAW and (buffer[channel_at] == STDERR) == is_stderr:
+            if not (frame := self._take_frame()):
+                break
+            pieces.append(self._parse(*frame)["raw"][1])
+        return pieces
+
     async def release(self) -> None:
         """Gives the stream up, and leaves its process to run on."""
         self._has_ended = True
@@ -83,21 +94,23 @@ class Stream:
         self._size += len(message)
         return event
 
-    async def _read_frame(self, body: Body) -> tuple[int, bytes] | None:
+    def _take_frame(self) -> tuple[int, bytes] | None:
         buffer = self._buffer
-        while True:
-            if len(buffer) >= HEAD.size:
-                flags, length = HEAD.unpack_from(buffer)
-                if length > MOST_MESSAGE:
-                    raise AgentError("internal", f"the guest agent sent a message of {length} bytes")
-                if len(buffer) >= HEAD.size + length:
-                    message = bytes(buffer[HEAD.size : HEAD.size + length])
-                    del buffer[: HEAD.size + length]
-                    return flags, message
-            chunk = await body.read()
-            if not chunk:
-                return None
-            buffer += chunk
+        if len(buffer) < HEAD.size:
+            return None
+        flags, length = HEAD.unpack_from(buffer)
+        if length > MOST_MESSAGE:
+            raise AgentError("internal", f"the guest agent sent a message of {length} bytes")
+        if len(buffer) < HEAD.size + length:
+            return None
+        message = bytes(buffer[HEAD.size : HEAD.size + length])
+        del buffer[: HEAD.size + length]
+        return flags, message
+
+    async def _read_frame(self, body: Body) -> tuple[int, bytes] | None:
+        while not (frame := self._take_frame()) and (chunk := await body.read()):
+            self._buffer += chunk
+        return frame
 
     async def _end_response(self, body: Body, last: dict[str, Any]) -> None:
         if last.get("more"):

@@ -29,6 +29,10 @@ KEY = "idempotency-key"
 FIRST_PAUSE = 0.05
 LONGEST_PAUSE = 2.0
 
+# A router hangs up on a larger body, which would look like a broken connection.
+MOST_FOR_GUEST = 64 << 20
+MOST_JSON = 1 << 20
+
 TO_GUEST = re.compile(r"/v1/actors/[^/]+/http/.*")
 HAS_KEY = re.compile(r"/v1/actors/[^/]+/(fork|snapshot|reboot|rewind|http/.*)")
 REPEATABLE = re.compile(r"/v1/build-cache|/v1/actors(/[^/]+(/(pause|resume|prefetch|fork|snapshot|reboot|rewind|http/.*))?)?")
@@ -57,6 +61,12 @@ def segment(name: str) -> str:
 def with_query(path: str, query: Mapping[str, object]) -> str:
     given = [(k, json.dumps(v) if isinstance(v, bool) else v) for k, v in query.items() if v is not None]
     return f"{path}?{urlencode(given, doseq=True)}" if given else path
+
+
+def as_bytes(name: str, data: bytes | str) -> bytes:
+    if not isinstance(data, (bytes, bytearray, str)):
+        raise TypeError(f"{name} must be bytes or str, and is {type(data).__name__}")
+    return data.encode() if isinstance(data, str) else bytes(data)
 
 
 def encode(body: object) -> bytes:
@@ -107,6 +117,8 @@ class Transport:
         """Tries a call until it has an answer, and raises a refusal. With `stream`, the caller reads and closes the answer's body."""
         path = target.partition("?")[0]
         to_guest = bool(TO_GUEST.fullmatch(path))
+        if len(body) > (most := MOST_FOR_GUEST if to_guest else MOST_JSON):
+            raise TorporError("too_large", f"the body has {len(body)} bytes, and the most is {most}")
         repeatable = method in ("GET", "DELETE") or bool(REPEATABLE.fullmatch(path))
         changes_state = to_guest or method != "GET"
         has_series = repeatable and changes_state and not to_guest and not HARMLESS_IF_LATE.fullmatch(path)

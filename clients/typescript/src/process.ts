@@ -3,7 +3,7 @@
 import { AgentError, hasAgentCode, RollbackError, unconfirmed } from './errors.js'
 import { Backoff, type Guest, postBytes, postJSON } from './guest.js'
 import { afterBeginning, type Output, Stream } from './stream.js'
-import { newName } from './transport.js'
+import { asBytes, newName } from './transport.js'
 
 export type { Output }
 
@@ -78,7 +78,7 @@ export class Process {
 
   /** Sends input, once. It throws an AgentError with the code `broken_pipe` if the command takes no more. */
   async write(input: Uint8Array | string): Promise<void> {
-    const data = typeof input === 'string' ? Buffer.from(input) : input
+    const data = asBytes('input', input)
     for (let offset = 0; offset < data.length; offset += inputPart) await this.#writePart(data.subarray(offset, offset + inputPart))
   }
 
@@ -146,7 +146,7 @@ export async function start(guest: Guest, command: string | readonly string[], o
 }
 
 /** Gives a command its input, and waits for its end. If that fails or is aborted, the command is killed. */
-export async function finish(guest: Guest, process: Process, stdin?: Uint8Array | string): Promise<Result> {
+export async function finish(guest: Guest, process: Process, stdin?: Uint8Array): Promise<Result> {
   const waiting = process.wait()
   try {
     return await (stdin === undefined ? waiting : Promise.race([waiting, feed(process, stdin).then(() => waiting)]))
@@ -160,7 +160,7 @@ export async function finish(guest: Guest, process: Process, stdin?: Uint8Array 
 }
 
 /** After an error the input stays open. If it were closed, the command would take a part of it for the whole. */
-async function feed(process: Process, stdin: Uint8Array | string): Promise<void> {
+async function feed(process: Process, stdin: Uint8Array): Promise<void> {
   try {
     await process.write(stdin)
     await process.closeStdin()

@@ -6,7 +6,7 @@ import { type Content, download, type Entry, listFolder, remove, upload } from '
 import { Guest } from './guest.js'
 import { type CommandOptions, finish, follow, type Process, type Result, start } from './process.js'
 import type { components, operations } from './schema.js'
-import { encode, keyHeader, segment, type Transport } from './transport.js'
+import { asBytes, encode, keyHeader, segment, type Transport } from './transport.js'
 
 const rememberedActors = 100_000
 
@@ -31,7 +31,7 @@ export interface CallOptions {
 }
 
 export interface GuestOptions {
-  /** The guest's user to act as. */
+  /** The guest's user who runs a command, or owns a new file. */
   user?: string
   signal?: AbortSignal
 }
@@ -62,10 +62,8 @@ export class Session {
     const { json, port, durable, key, signal } = options
     if (lostInAURL.test(path)) throw new TypeError(`the path ${JSON.stringify(path)} has a part that a URL would drop: ., .., \\ or #`)
     if (options.body !== undefined && json !== undefined) throw new TypeError('give body or json, and not both')
-    const body = json === undefined ? options.body : encode(json)
-    if (body !== undefined && typeof body !== 'string' && !(body instanceof Uint8Array)) {
-      throw new TypeError('body must be a string or a Uint8Array, so that it can be sent again')
-    }
+    const given = json === undefined ? options.body : encode(json)
+    const body = given === undefined ? undefined : asBytes('body', given)
     const headers = Object.fromEntries(new Headers(options.headers))
     if (json !== undefined) headers['content-type'] ??= 'application/json'
     if (key) headers[keyHeader] = key
@@ -132,8 +130,9 @@ export class Session {
     command: string | readonly string[],
     options: CommandOptions & GuestOptions & { stdin?: Uint8Array | string } = {},
   ): Promise<Result> {
+    const stdin = options.stdin === undefined ? undefined : asBytes('stdin', options.stdin)
     const guest = await this.#guest(options)
-    return finish(guest, await start(guest, command, options, { stdin: options.stdin !== undefined }), options.stdin)
+    return finish(guest, await start(guest, command, options, { stdin: stdin !== undefined }), stdin)
   }
 
   /** Starts a command. Then read its output, or detach it. A server wants `keepAwake: false`, to sleep until a request comes. */

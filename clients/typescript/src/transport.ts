@@ -18,6 +18,9 @@ export const keyHeader = 'idempotency-key'
 const firstPause = 50
 const longestPause = 2000
 
+/** A router hangs up on a larger body for a guest, which would look like a broken connection. */
+const mostForGuest = 64 << 20
+
 const toGuestPath = /^\/v1\/actors\/[^/]+\/http\//
 const keyedPath = /^\/v1\/actors\/[^/]+\/(fork|snapshot|reboot|rewind|http\/.*)$/
 const repeatablePath = /^\/v1\/(build-cache|actors(\/[^/]+(\/(pause|resume|prefetch|fork|snapshot|reboot|rewind|export|http\/.*))?)?)$/
@@ -52,6 +55,12 @@ export function newName(): string {
 export function segment(name: unknown): string {
   if (typeof name !== 'string' || ['', '.', '..'].includes(name)) throw new TypeError(`${JSON.stringify(name)} is not a name`)
   return encodeURIComponent(name)
+}
+
+export function asBytes(name: string, data: Uint8Array | string): Uint8Array {
+  if (typeof data === 'string') return Buffer.from(data)
+  if (data instanceof Uint8Array) return data
+  throw new TypeError(`${name} must be a string or a Uint8Array`)
 }
 
 /** Returns JSON. It refuses text that is not Unicode, which a server would change into other text. */
@@ -122,6 +131,9 @@ export class Transport {
     const { method, signal } = call
     const path = call.target.split('?')[0]!
     const toGuest = toGuestPath.test(path)
+    if (toGuest && call.body && call.body.length > mostForGuest) {
+      throw new TorporError('too_large', `the body has ${call.body.length} bytes, and the most is ${mostForGuest}`)
+    }
     const repeatable = method === 'GET' || method === 'DELETE' || repeatablePath.test(path)
     const changesState = toGuest || method !== 'GET'
     const hasSeries = repeatable && changesState && !toGuest && !harmlessIfLatePath.test(path)
