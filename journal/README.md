@@ -77,6 +77,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [e2b-names](e2b-names.md): how any name of E2B's becomes one of Torpor's.
 - [e2b-idempotency](e2b-idempotency.md): `idempotencyKey`, the retention of paused sandboxes, and a run of Python's SDK.
 - [e2b-network](e2b-network.md): a network for one E2B sandbox.
+- [clients](clients.md): the clients in Python and TypeScript, and `torpor mcp`.
 
 ## Checkpoints and the store
 
