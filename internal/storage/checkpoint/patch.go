@@ -164,10 +164,8 @@ func (s *storedCheckpoint) readForGuest(ctx context.Context, space index.Space, 
 		read = s.sweep
 	}
 	var patched []uint32
-	for _, n := range pages {
-		if space == index.Memory && s.index.Has(index.Patches, n) {
-			patched = append(patched, n)
-		}
+	if space == index.Memory {
+		patched = s.index.Among(index.Patches, pages)
 	}
 	if len(patched) == 0 {
 		return read(ctx, space, pages, fn)

@@ -118,7 +118,7 @@ func joinPages(run []page, buf []byte) []byte {
 // load passes each of the pages that is not zeros to fn, once.
 func (s *Space) load(ctx context.Context, pages []uint32, sweep bool, fn func([]page) error) error {
 	var parent *storedCheckpoint
-	var stored []uint32
+	stored := make([]uint32, 0, len(pages))
 	for part := range slices.Chunk(pages, 1024) {
 		unsaved, rest, from, err := s.readLayers(part)
 		if err == nil && len(unsaved) > 0 {
@@ -177,6 +177,7 @@ func (s *Space) readLayers(pages []uint32) (unsaved []page, stored []uint32, par
 	if err := context.Cause(im.life); err != nil {
 		return nil, nil, nil, err
 	}
+	stored = make([]uint32, 0, len(pages))
 	for _, n := range pages {
 		p, changed := im.top.pages[s.id].Get(n)
 		if !changed {
@@ -188,11 +189,11 @@ func (s *Space) readLayers(pages []uint32) (unsaved []page, stored []uint32, par
 				return nil, nil, nil, err
 			}
 			unsaved = append(unsaved, page{n, data})
-		} else if !changed && im.parent.index.Has(s.id, n) {
+		} else if !changed {
 			stored = append(stored, n)
 		}
 	}
-	return unsaved, stored, im.parent, nil
+	return unsaved, im.parent.index.Among(s.id, stored), im.parent, nil
 }
 
 // cutLocked returns the cut's changes to this space, or nil if there is no cut.
@@ -334,10 +335,10 @@ func (s *Space) BeginAwakePeriod() {
 
 // WorkingSet returns, sorted, the stored pages that this wake is likely to touch. It does no I/O.
 func (s *Space) WorkingSet(context.Context) ([]uint32, error) {
-	pages := slices.Clone(s.working())
+	pages := s.working()
 	s.im.mu.RLock()
 	defer s.im.mu.RUnlock()
-	return slices.DeleteFunc(pages, func(n uint32) bool { return !s.im.parent.index.Has(s.id, n) }), nil
+	return s.im.parent.index.Among(s.id, pages), nil
 }
 
 // Constant returns, sorted, the part of the working set that every recent awake period has touched. It does no I/O.

@@ -123,6 +123,20 @@ func (x *Index) Has(s Space, page uint32) bool {
 	return b != nil && b.Pages.Has(page%pageset.Group)
 }
 
+// Among returns those of the sorted pages that are stored. It is much quicker than Has for each.
+func (x *Index) Among(s Space, pages []uint32) (stored []uint32) {
+	var b *Branch
+	for i, page := range pages {
+		if i == 0 || page/pageset.Group != pages[i-1]/pageset.Group {
+			b = x.Branch(s, page/pageset.Group)
+		}
+		if b != nil && b.Pages.Has(page%pageset.Group) {
+			stored = append(stored, page)
+		}
+	}
+	return stored
+}
+
 // Get locates a page. It reports false if that needs a leaf which has not been read.
 func (x *Index) Get(s Space, page uint32) (Loc, bool) {
 	b := x.Branch(s, page/pageset.Group)
