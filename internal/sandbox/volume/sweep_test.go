@@ -299,3 +299,28 @@ func TestAllIsSweptAsSoonAsTheSourceSays(t *testing.T) {
 		v.Close()
 	}
 }
+
+func TestSweepsThatCannotReachTheirPacksStopNoOther(t *testing.T) {
+	const stuckVolumes, chunksOfEach = 3, 4
+	tree := newFileTree(t)
+	reachable := make(chan struct{})
+	var stuck atomic.Int64
+	for range stuckVolumes {
+		disk := tree.source(1 << 30)
+		disk.allAfter = 0
+		disk.loaded = func() {
+			stuck.Add(1)
+			<-reachable
+		}
+		tree.attach(t, disk).BeginSweep()
+	}
+	defer awaitSweeps(t)
+	defer close(reachable)
+	eventually(t, "the first sweeps had every buffer", func() bool { return stuck.Load() == stuckVolumes*chunksOfEach })
+
+	disk := tree.source(1 << 30)
+	disk.allAfter = 0
+	v := tree.attach(t, disk)
+	v.BeginSweep()
+	eventually(t, "another volume was swept", func() bool { return len(cachedFiles(t, v)) > treeFiles/2 })
+}

@@ -17,6 +17,8 @@ const (
 	burstMisses = 64
 	// sweepDepth is how many of a volume's chunks are on their way at once.
 	sweepDepth = 4
+	// longestTurn is how long a chunk may keep others waiting. All the turns' chunks come in a fifth of that at 1 Gbit/s.
+	longestTurn = time.Second
 	// assured is the bytes that a volume may hold of what it has swept, even on a node with no RAM to spare.
 	assured = 32 << 20
 	// inodeBytes is what the kernel holds for each file that we have opened. Only the end of the mount is sure to free that.
@@ -25,6 +27,18 @@ const (
 
 // chunkTurns bounds the buffers of all the sweeps of this process, to 24 MiB.
 var chunkTurns = make(chan struct{}, 3*sweepDepth)
+
+// takeChunkTurn waits for one of chunkTurns. A chunk that has not come after longestTurn goes on without it, or else a few actors
+// whose packs cannot be reached would stop all sweeps. Such a chunk's buffer still counts as its actor's.
+func takeChunkTurn() (end func()) {
+	chunkTurns <- struct{}{}
+	giveBack := sync.OnceFunc(func() { <-chunkTurns })
+	overdue := time.AfterFunc(longestTurn, giveBack)
+	return func() {
+		overdue.Stop()
+		giveBack()
+	}
+}
 
 // SweepSource is a Source that knows which blocks are the actor's own. The guest reads the others through its template's mount.
 type SweepSource interface {
@@ -321,8 +335,8 @@ func (s *Sweeper) sweep(b *burst, chunk uint32, owners owners) *Plan {
 	if err != nil || len(blocks) == 0 {
 		return new(Plan)
 	}
-	chunkTurns <- struct{}{}
-	defer func() { <-chunkTurns }()
+	endTurn := takeChunkTurn()
+	defer endTurn()
 	staged, done := s.staging.open(chunk * chunkBlocks)
 	defer done()
 	// As in NewPlan, the kernel is asked only for what the source has just produced.
