@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""traced.py FOLDER: builds FOLDER/torpor from this checkout, with a timer in each function of SPANS.
+"""traced.py FOLDER [CONSTANT=VALUE...]: builds FOLDER/torpor from this checkout, with a timer in each function of SPANS.
 
 That program appends its spans to $SPANS_FILE, or else to /tmp/spans. timeline.py reads them.
+It has other values for the named constants of the pager and the checkpoints.
 """
 import pathlib
 import re
@@ -71,6 +72,12 @@ def add_timers(path: pathlib.Path, names: dict[str, str]) -> None:
         path.write_text(re.sub(r"^(package \w+)$", rf"\1\n{IMPORT}", text, count=1, flags=re.M))
 
 
+def set_constant(internal: pathlib.Path, name: str, value: str) -> None:
+    for folder in "sandbox", "storage/checkpoint":
+        for path in (internal / folder).rglob("*.go"):
+            path.write_text(re.sub(rf"^((?:\t|const ){name} +=) .*$", rf"\1 {value}", path.read_text(), flags=re.M))
+
+
 def main() -> None:
     folder = pathlib.Path(sys.argv[1]).resolve()
     folder.mkdir(parents=True, exist_ok=True)
@@ -85,6 +92,8 @@ def main() -> None:
         for file, names in SPANS.items():
             if (internal / file).exists():
                 add_timers(internal / file, names)
+        for setting in sys.argv[2:]:
+            set_constant(internal, *setting.split("=", 1))
         build = ["third_party/go/patched.sh", "third_party/etcd/build.sh", "-o", str(folder / "torpor"), "./cmd/torpor"]
         subprocess.run(build, cwd=copy, check=True)
 
