@@ -22,6 +22,9 @@ const (
 	sweepPages = 4 << 20 / pageSize
 	// A stretch reads across gaps of up to sweepGap, which a disk passes in less time than a call takes.
 	sweepGap = 64 << 10
+	// The newest programPages of those that compress well go first. They are likely a program's own state, without which that
+	// cannot begin.
+	programPages = 32 << 20 / pageSize
 	// Loose pages are read looseBatch at a time, which bounds their plan's RAM. With looseDepth batches in flight, the
 	// link is not idle while one is planned or ends.
 	looseBatch = 16 << 20 / pageSize
@@ -90,7 +93,8 @@ func runsOf(branches []*index.Branch, pages []uint32) (runs []fetch.Run) {
 
 // planSweep divides sorted runs into the stretches that are worth sweeping, and the loose rest.
 func (s *storedCheckpoint) planSweep(runs []fetch.Run) (stretches []fetch.Stretch, loose []fetch.Run) {
-	var plain []fetch.Stretch
+	var compressed, plain []fetch.Stretch
+	firstPages := 0
 	sharesCache := s.sharesCache(runs)
 	for len(runs) > 0 {
 		n, pages, wanted := firstStretch(runs)
@@ -102,14 +106,31 @@ func (s *storedCheckpoint) planSweep(runs []fetch.Run) (stretches []fetch.Stretc
 		switch {
 		case err != nil || !isDense || sharesCache && ref.Pack.Owner != s.owner || !s.reader.Sweeps(stretch):
 			loose = append(loose, stretch.Runs...)
-		case 2*pages*pageSize > 3*wanted:
-			// What compresses well goes first. It is likely a program's own state, without which that cannot begin.
-			stretches = append(stretches, stretch)
-		default:
+		case 2*pages*pageSize <= 3*wanted:
 			plain = append(plain, stretch)
+		case firstPages < programPages:
+			stretches = append(stretches, stretch)
+			firstPages += pages
+		default:
+			compressed = append(compressed, stretch)
 		}
 	}
-	return append(stretches, plain...), loose
+	// Compressed stretches keep the processors busy, and plain ones the disk.
+	return append(stretches, interleave(compressed, plain)...), loose
+}
+
+// interleave merges two lists evenly, so that they end together.
+func interleave[T any](a, b []T) (merged []T) {
+	for i, j := 0, 0; i < len(a) || j < len(b); {
+		if i < len(a) && i*len(b) <= j*len(a) {
+			merged = append(merged, a[i])
+			i++
+		} else {
+			merged = append(merged, b[j])
+			j++
+		}
+	}
+	return merged
 }
 
 // firstStretch returns how many of the sorted runs the first stretch takes, their pages, and the bytes of their frames.
