@@ -7,6 +7,8 @@ import bisect
 import statistics
 import sys
 
+MINOR = {"call", "activate", "leaves", "open", "file-plan", "file-ahead", "watch", "loose", "sweep-plan", "patches", "pause"}
+
 Cell = tuple[float, float, float, float]
 Wake = dict[str, Cell]
 
@@ -16,20 +18,21 @@ def read_wakes(path: str) -> list[Wake]:
         spans = sorted((int(at) / 1000, int(took) / 1000, name) for name, at, took in map(str.split, lines))
     wakes = []
     for began, length, name in spans:
-        if name != "request" or length > 5000:
+        if name != "call":
             continue
         wake: Wake = {}
         for at, took, name in spans[bisect.bisect(spans, (began,)):bisect.bisect(spans, (began + length,))]:
             first, last, count, total = wake.get(name, (at - began, 0, 0, 0))
             wake[name] = (first, max(last, at - began + took), count + 1, total + took)
         wake["request"] = (0, length, 1, length)
-        if "restore" in wake and wake["restore"][0] < length / 2:
+        is_audit = "sweep" in wake and wake["sweep"][2] > 60
+        if "restore" in wake and wake["restore"][0] < length / 2 and not is_audit:
             wakes.append(wake)
     return wakes
 
 
 def describe(wake: Wake) -> str:
-    cells = sorted(wake.items(), key=lambda item: item[1][0])
+    cells = sorted((item for item in wake.items() if item[0] not in MINOR), key=lambda item: item[1][0])
     return ", ".join(f"{name} {a:.0f}-{b:.0f}" + (f" {n:.0f}x{s:.0f}" if n > 1 else "") for name, (a, b, n, s) in cells if s >= 1)
 
 

@@ -3,5 +3,5 @@
 # Runs a benchmark on the program that traced.py has built in FOLDER, and prints its median wake and some of the slowest.
 here=$(dirname "$(realpath "$0")")
 rm -f /tmp/spans
-"$here/../true-benchmarks/run.sh" "${*:3} --program $1/torpor" | grep -v '^first' | sed 's/--program [^ ]*//'
+"$here/../true-benchmarks/run.sh" "${*:3} --program $1/torpor" | sed 's/--program [^ ]*//'
 "$here/timeline.py" /tmp/spans "$2"

@@ -11,7 +11,7 @@ import sys
 import tempfile
 
 SPANS = {
-    "router/request.go": {"do": "request"},
+    "router/request.go": {"do": '"+rr.Kind.String()+"'},
     "node/wake.go": {"activate": "activate"},
     "node/instance/instance.go": {"Cut": "cut", "Close": "close"},
     "node/instance/runtime.go": {"mountVolume": "mount"},
