@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
+	"github.com/torpor-dev/torpor/internal/support/stack"
 )
 
 // The sentry maps absent pages into a guest's process, and asks the pager to watch them with userfaultfd. A thread that
@@ -129,6 +130,7 @@ func (p *Pager) listen(s *addressSpace) {
 		}
 		p.faultSlots <- struct{}{}
 		p.tasks.Go(func() {
+			stack.Grow()
 			p.serveFaults(s, address)
 			<-p.faultSlots
 		})

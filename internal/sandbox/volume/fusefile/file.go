@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/torpor-dev/torpor/internal/support/buffer"
+	"github.com/torpor-dev/torpor/internal/support/stack"
 )
 
 // ErrServerDied means that the server process is gone, and all its files with it.
@@ -76,6 +77,7 @@ func (f *File) Serve(dev Device) {
 		data, free := buffer.Get(int(h.length))
 		if h.op == opRead {
 			go func() {
+				stack.Grow()
 				f.reply(h, data, dev.ReadAt(data, h.off))
 				free()
 			}()
