@@ -314,9 +314,13 @@ func (w *writer) clear(space index.Space, pages []uint32) {
 
 // encodePages puts the pages that compress into one frame. Each of the others
 // gets a frame to itself, so that it can be read without its neighbours.
+//
+// The shared frame takes the place of its first page. A file that does not compress usually ends in a page that does,
+// and a read of that file then passes over no other's bytes.
 func encodePages(pages []uint32, get func(uint32) ([]byte, error), buf []byte) (pieces []piece, zeros []uint32, err error) {
 	var singles []piece // singles has a frame for every page that is not zeros.
 	var together []uint32
+	place := 0 // place is where in pieces the shared frame goes.
 	for i, n := range pages {
 		data, err := get(n)
 		if err != nil {
@@ -330,13 +334,16 @@ func encodePages(pages []uint32, get func(uint32) ([]byte, error), buf []byte) (
 		singles = append(singles, single)
 		if pack.LooksRandom(data) {
 			pieces = append(pieces, single)
-		} else {
-			together = append(together, n)
-			buf = append(buf, data...)
+			continue
 		}
+		if len(together) == 0 {
+			place = len(pieces)
+		}
+		together = append(together, n)
+		buf = append(buf, data...)
 	}
 	if body := pack.Compress(buf); body.Compressed() {
-		return append(pieces, piece{body, together}), zeros, nil
+		return slices.Insert(pieces, place, piece{body, together}), zeros, nil
 	}
 	return singles, zeros, nil
 }
