@@ -20,8 +20,8 @@ import (
 //     Large sweeps keep that queue shorter still (sweep_disk.go).
 //   - A stretch is decoded only in a turn, and the turns leave a processor to the faults.
 const (
-	// maxSweepBuffers keeps a disk of 4 GB/s busy while eight processors decode.
-	maxSweepBuffers = 16
+	// maxSweepBuffers keeps usualDepth reads in flight while sixteen processors decode.
+	maxSweepBuffers = 32
 	// usualPageTime is what a page adds to a sweep on eight processors.
 	usualPageTime = 1500 * time.Nanosecond
 )

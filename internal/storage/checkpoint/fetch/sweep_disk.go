@@ -16,7 +16,7 @@ const (
 	// A sweep of at least largeSweep pages is large.
 	largeSweep = 64 << 20 / actor.PageSize
 	// Large sweeps have usualDepth reads in flight, or politeDepth for politeFor after the fault of a guest that has no such sweep.
-	usualDepth  = 6
+	usualDepth  = 14
 	politeDepth = 2
 	politeFor   = 5 * time.Millisecond
 

@@ -19,7 +19,8 @@ func TestALargeSweepMakesWayForTheFaultsOfOtherGuests(t *testing.T) {
 			d.noteFault(faulting)
 			var begun atomic.Int64
 			finish := make(chan error)
-			for range 10 {
+			const reads = usualDepth + 4
+			for range reads {
 				go d.do(ctx, 1, func() error { begun.Add(1); return <-finish })
 			}
 			synctest.Wait()
@@ -28,7 +29,7 @@ func TestALargeSweepMakesWayForTheFaultsOfOtherGuests(t *testing.T) {
 			}
 			close(finish)
 			synctest.Wait()
-			if begun.Load() != 10 {
+			if begun.Load() != reads {
 				t.Errorf("only %d reads were ever made", begun.Load())
 			}
 		})

@@ -17,7 +17,7 @@ import (
 const (
 	// minFarStretch is the least that is worth a request of its own. Read puts several shorter ranges in one.
 	minFarStretch = 256 << 10
-	// farTimeout is how long a server has for a stretch. All of a node's buffers are filled in that time at 1 Gbit/s.
+	// farTimeout is how long a server has for a stretch. All of a node's buffers are filled in that time at 2 Gbit/s.
 	farTimeout = 150 * time.Millisecond
 	// farPause is how long the servers are left to Read, after one has taken longer. It is a judgement.
 	farPause = 2 * time.Second
