@@ -34,7 +34,8 @@ const (
 // SweepAfter returns how many faults this awake period should have before all of the space is loaded. It does no I/O.
 //
 // That is none if two of the last three periods were heavy. Otherwise the faults must have cost a third of a sweep,
-// and be twice as many as the actor's light periods have. It is math.MaxInt while the link to the packs has no room.
+// and either be twice as many as the actor's light periods have, or have cost a whole one.
+// It is math.MaxInt while the link to the packs has no room.
 func (s *Space) SweepAfter() int {
 	after, heavy, _ := s.judgeSweep()
 	if heavy >= 2 {
@@ -77,7 +78,7 @@ func (s *Space) judgeSweep() (after, heavy int, isNear bool) {
 		if sweeps >= heavySweeps {
 			heavy++
 		} else {
-			after = max(after, 2*need.Faults)
+			after = max(after, min(2*need.Faults, cost))
 		}
 	}
 	if even >= 3 {

@@ -272,6 +272,21 @@ func TestALightActorsUsualFaultsBeginNoSweep(t *testing.T) {
 	}
 }
 
+func TestNoLightPeriodPutsOffASweepBeyondItsCost(t *testing.T) {
+	a := newSweptActor(t)
+	const cost = leastPages / (pagesPerFault * sweepProcessors)
+	const faults = 2 * cost / 3
+	for period := range uint32(3) {
+		var used []uint32
+		for i := range uint32(faults) {
+			used = append(used, 4*i+period)
+		}
+		if after := a.sweepAfter(used); period > 0 && after != cost {
+			t.Errorf("after %d periods of %d faults, a sweep that costs %d begins at %d", period+1, faults, cost, after)
+		}
+	}
+}
+
 func TestNoSweepBeginsOnAFullLink(t *testing.T) {
 	a := newSweptActor(t)
 	for _, room := range []bool{false, true} {
