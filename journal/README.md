@@ -219,6 +219,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [sweeps](sweeps.md): loading all of a heavy guest's memory at once, when to do so, and why the disk is now the limit.
 - [file-sweeps](file-sweeps.md): reading an actor's files in bulk, once its misses have paid for that.
 - [far-sweeps](far-sweeps.md): sweeping through store servers and the disk cache, and why placement was left alone.
+- [heavy-tails](heavy-tails.md): what a wake of 400 MiB waits for once it is swept, and how near it is to the disk's limit.
 - [breaking-sweeps](breaking-sweeps.md): trying to break sweeps of memory, and a parking that loaded its guest again.
 - [local-blocks](local-blocks.md): what a cold block costs, reading small files ahead, and why the relay stays.
 - [watched-files](watched-files.md): restoring a guest that watches 10,000 files.

@@ -298,3 +298,11 @@ func TestNoSweepBeginsOnAFullLink(t *testing.T) {
 		}
 	}
 }
+
+func TestStretchesOfBothKindsAreMixedEvenly(t *testing.T) {
+	for _, c := range [][3]string{{"", "", ""}, {"ab", "", "ab"}, {"", "12", "12"}, {"ab", "123456", "a123b456"}, {"abcd", "12", "a1bc2d"}} {
+		if got := string(interleave([]byte(c[0]), []byte(c[1]))); got != c[2] {
+			t.Errorf("%q and %q give %q, and should give %q", c[0], c[1], got, c[2])
+		}
+	}
+}
