@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -116,5 +117,32 @@ func TestALargeSaveCachesOnlyTheFirstOfItsLocalPacks(t *testing.T) {
 			t.Errorf("owner %v: the cache grew by %d, and has the manifest: %v", owner, grew, r.Cached(saved.Root))
 		}
 		r.expect(r.open(owner, saved.Root).Memory, 0, want)
+	}
+}
+
+func TestAColdFileWithACompressibleEndFetchesOnlyItsOwnPages(t *testing.T) {
+	t.Parallel()
+	const files, filePages = 8, 14
+	r := newRig(t, 0, 0)
+	rng := newRand(1)
+	var disk []byte
+	for range files {
+		file := noise(rng, filePages)
+		clear(file[len(file)-pageSize+100:])
+		disk = append(disk, file...)
+	}
+	im := r.open(alice, actor.Root{})
+	r.write(im.Disk, 0, disk)
+	head := r.sleep(im)
+	r.restart()
+	im = r.open(alice, head)
+	<-im.prefetched
+	got := make([]byte, filePages*pageSize)
+	for off := 0; off < len(disk); off += len(got) {
+		before := r.Stats().Fetched
+		r.must(im.Disk.ReadAt(got, int64(off)))
+		if fetched := r.Stats().Fetched - before; fetched > int64(len(got)) || !bytes.Equal(got, disk[off:][:len(got)]) {
+			t.Errorf("the file of %d bytes at %d is wrong, or fetched more: %d", len(got), off, fetched)
+		}
 	}
 }

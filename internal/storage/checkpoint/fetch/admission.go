@@ -20,7 +20,9 @@ import (
 //     Large sweeps keep that queue shorter still (sweep_disk.go).
 //   - A stretch is decoded only in a turn, and the turns leave a processor to the faults.
 const (
-	// maxSweepBuffers keeps usualDepth reads in flight while sixteen processors decode.
+	// maxSweepTurns is more processors than it takes to keep up with a disk. More would only be taken from the guests.
+	maxSweepTurns = 16
+	// maxSweepBuffers keeps usualDepth reads in flight while those decode.
 	maxSweepBuffers = 32
 	// usualPageTime is what a page adds to a sweep on eight processors.
 	usualPageTime = 1500 * time.Nanosecond
@@ -70,7 +72,7 @@ func (r *Reader) AllowSweeps(bytes int64) error {
 		return err
 	}
 	free := slices.Collect(slices.Chunk(all, sweepBuffer))
-	turns := make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))
+	turns := make(chan struct{}, min(max(runtime.GOMAXPROCS(0)-1, 1), maxSweepTurns))
 	r.sweeps = &sweepRoom{buffers: len(free), unmap: unmap, turns: turns, free: free}
 	return nil
 }
