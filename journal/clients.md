@@ -70,6 +70,11 @@ MCP's `read_file` asks for a range, through the new `ReadPart` of the Go client.
 - **That the router's refusal of a large body arrives.** It hangs up first, and httpx reports only the broken connection. A body of 70 MiB was retried for a minute, and ended as `unconfirmed`. The clients now refuse it themselves. A bad token with a body of megabytes still ends so in Python, which is safe but slow.
 - **That a test may give its client two links.** A stall of the machine looks like a silent router, and the client could then leave before a planned fault had struck. Only the cases of silence have two.
 
+## Under load
+
+By hand, once: four threads in Python 3.13 with httpx 0.28, and four tasks in Node 20, each with its own actor, over TLS for 60 s. One node was killed twice, and the other was frozen for 14 s.
+They made 1,346 requests and ran 214 commands, and met 19 rollbacks that undid 34 answered requests. After each answer, the guest's list of requests was checked. None had run twice, none was missing unless `undid` had named it, and no durable one was lost.
+
 ## What the cases catch
 
 Seven bugs were planted by hand, in one run. Ten cases failed, which point to six of them: a new key for each attempt, a series that is not ended, a download that resumes one byte early, no expected count of rollbacks, a reboot that accepts a crash too, and a path with `..`.

@@ -22,6 +22,7 @@ var cases = map[string]func(*testing.T, *user, *links){
 	"a late attempt undoes nothing":                lateAttempt,
 	"a cluster that was put back stops the client": putBack,
 	"forks, rewinds and reboots happen once":       forksAndRewinds,
+	"a rebase happens once":                        rebase,
 	"a reboot hides no crash":                      crashBeforeReboot,
 	"timers":                                       timers,
 	"commands":                                     commands,
@@ -178,6 +179,16 @@ func forksAndRewinds(t *testing.T, u *user, l *links) {
 	status, err := admin().Actor(rig.Context(t, rig.Patience), u.id)
 	rig.Check(t, err)
 	rig.Equal(t, "the count of rollbacks", status.Rollbacks, 2)
+}
+
+func rebase(t *testing.T, u *user, l *links) {
+	u.sh("mkdir /work; touch /work/kept /dropped")
+	l.plan(t, "/reboot", loseAnswer)
+	u.do(step{Op: "rebase", Name: template, Text: "/work"})
+	rig.Equal(t, "the files left", u.sh("ls /work/kept /dropped"), "/work/kept\n")
+	status, err := admin().Actor(rig.Context(t, rig.Patience), u.id)
+	rig.Check(t, err)
+	rig.Equal(t, "the count of rollbacks", status.Rollbacks, 1)
 }
 
 func crashBeforeReboot(t *testing.T, u *user, _ *links) {

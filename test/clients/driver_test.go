@@ -14,7 +14,7 @@ type step struct {
 	Op      string
 	ID      string            `json:",omitempty"` // ID is the actor's.
 	Name    string            `json:",omitempty"` // Name is that of a template, a fork or a timer, or is a path in the guest.
-	Text    string            `json:",omitempty"` // Text is a body, a command or a token.
+	Text    string            `json:",omitempty"` // Text is a body, a command, a path to keep or a token.
 	Key     string            `json:",omitempty"`
 	Durable bool              `json:",omitempty"`
 	File    string            `json:",omitempty"` // File is on this machine, and has a command's input or a file's contents.

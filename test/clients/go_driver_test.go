@@ -93,6 +93,9 @@ func (g *goClient) perform(s step) (out outcome, err error) {
 	case "reboot":
 		_, err = g.api.Reboot(ctx, s.ID)
 		delete(g.sessions, s.ID)
+	case "rebase":
+		_, err = g.api.Rebase(ctx, s.ID, s.Name, s.Text)
+		delete(g.sessions, s.ID)
 	case "delete":
 		err = g.api.DeleteActor(ctx, s.ID)
 	case "cancel timer":

@@ -112,6 +112,11 @@ class AsyncSession:
         answer: models.RebootActorAnswer = (await self._roll_back("reboot", None)).json()
         return answer
 
+    async def rebase(self, template: str, *keep: str) -> models.RebootActorAnswer:
+        """Reboots the actor onto another template's files and command, and keeps the paths that are named."""
+        answer: models.RebootActorAnswer = (await self._roll_back("reboot", {"template": template, "keep": keep})).json()
+        return answer
+
     async def delete(self) -> None:
         uid = (await self._begin()).history.uid
         await self._transport.send("DELETE", with_query(actor_path(self._id), {"uid": uid}), {}, b"")

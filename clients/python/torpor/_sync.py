@@ -292,6 +292,10 @@ class Session(_loop.Blocking[AsyncSession]):
         """Ends the actor's processes, and starts its command afresh on the same files. The session accepts that rollback."""
         return _loop.run(self._inner.reboot())
 
+    def rebase(self, template: str, *keep: str) -> models.RebootActorAnswer:
+        """Reboots the actor onto another template's files and command, and keeps the paths that are named."""
+        return _loop.run(self._inner.rebase(template, *keep))
+
     def delete(self) -> None:
         _loop.run(self._inner.delete())
 

@@ -110,6 +110,11 @@ export class Session {
     return (await (await this.#rollBack('reboot')).json()) as Rebooted
   }
 
+  /** Reboots the actor onto another template's files and command, and keeps the paths that are named. */
+  async rebase(template: string, ...keep: string[]): Promise<Rebooted> {
+    return (await (await this.#rollBack('reboot', { template, keep })).json()) as Rebooted
+  }
+
   async delete(): Promise<void> {
     const uid = await this.#uid()
     await this.#manage('DELETE', `?uid=${uid}`)

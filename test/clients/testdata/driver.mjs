@@ -53,6 +53,8 @@ async function perform({ Op, ID = '', Name, Text, Key, Durable, File, Seconds, E
     case 'delete':
     case 'save':
       return void (await s[Op]())
+    case 'rebase':
+      return void (await s.rebase(Name, Text))
     case 'cancel timer':
       return s.cancelTimer(Name)
     case 'timers':

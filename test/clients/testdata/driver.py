@@ -50,6 +50,8 @@ def perform(Op, ID="", Name="", Text="", Key="", Durable=False, File="", Seconds
             done(getattr(s, Op.replace(" ", "_"))(Name))
         case "pause" | "reboot" | "delete" | "save":
             done(getattr(s, Op)())
+        case "rebase":
+            done(s.rebase(Name, Text))
         case "timers":
             return {"Text": " ".join(timer["name"] for timer in done(s.timers()))}
         case "list":
