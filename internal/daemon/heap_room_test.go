@@ -21,7 +21,7 @@ func TestAHeapWithGapsKeepsItsRoomForGarbage(t *testing.T) {
 	runtime.GC()
 	var d daemon
 	d.Memory = 2 << 30
-	d.limitHeap()
+	d.limitHeap(0)
 	live := d.liveHeap.Load()
 	if room := readMetrics("/gc/heap/goal:bytes") - live; room < live/4 {
 		t.Errorf("with %d MiB live, the heap is collected after %d MiB more", live>>20, room>>20)

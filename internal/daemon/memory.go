@@ -109,20 +109,28 @@ func (d *daemon) spares() int { return int(min(int64(d.Workers), 16, 1+d.Memory/
 func (d *daemon) startMemoryBound() {
 	network.SetFlowMemory(d.flowMemory())
 	var own atomic.Int64
+	var need guestsNeed
 	lowered := mostLowered()
 	rebalance := func() {
 		d.shareCache(lowered)
-		d.limitHeap()
-		own.Store(d.ownMemory())
 		room := max(d.runtime.Sandboxes.Room(d.node.GuestBytes()), minGuestMemory)
 		d.node.SetMachineRoom(room)
-		forGuests := min(max(d.Memory-own.Load(), min(d.Memory, minGuestMemory)), room)
+		guestsPart := func(own int64) int64 { return min(max(d.Memory-own, min(d.Memory, minGuestMemory)), room) }
+
+		busy := d.node.BusyBytes() + d.runtime.Templates.Cached()
+		lendable := d.lendable(readMetrics("/gc/heap/live:bytes"))
+		unlent := d.ownMemory(loan{})
+		lent := lendable.upTo(need.note(busy, time.Now()) - (d.Memory - unlent))
+		d.warm.SetLimit(d.warmMemory() - lent.warm)
+		d.limitHeap(lent.heap)
+		own.Store(d.ownMemory(lent))
+		forGuests := guestsPart(own.Load())
+		d.wholeRoom.free.Store(guestsPart(unlent-lendable.total()) - busy)
 
 		// The templates' cached files are the guests' too, and may take up to half of their part.
 		d.runtime.Templates.SetLimit(forGuests / 2)
 		forActors := max(forGuests-d.runtime.Templates.Cached(), forGuests/4)
 		d.node.SetMemory(forActors)
-		d.wholeRoom.perWorker.Store(forActors / int64(max(d.Workers, 1)))
 		d.runtime.SpareRAM.Store(forActors - d.node.GuestBytes())
 	}
 	rebalance()
@@ -141,18 +149,18 @@ func (d *daemon) startMemoryBound() {
 	})
 }
 
-// limitHeap sets Go's memory limit. That is heapMemory, unless more is live than was foreseen.
+// limitHeap sets Go's memory limit. That is heapMemory less what is lent to the guests, unless more is live than was foreseen.
 //
 // The gaps between objects and the runtime's own records count against that limit, and would take most of the room for garbage.
 // So they are added, as far as the node can spare the RAM. One of up to 1 GiB cannot. See journal/small-cycles.md.
-func (d *daemon) limitHeap() {
+func (d *daemon) limitHeap(lent int64) {
 	live := readMetrics("/gc/heap/live:bytes")
 	stacks := readMetrics("/memory/classes/heap/stacks:bytes")
 	overhead := readMetrics("/memory/classes/heap/unused:bytes", "/memory/classes/metadata/mspan/inuse:bytes",
 		"/memory/classes/metadata/other:bytes", "/memory/classes/profiling/buckets:bytes", "/memory/classes/other:bytes")
 	spare := max(d.Memory-1<<30, 0) / 12
 	d.liveHeap.Store(live)
-	debug.SetMemoryLimit(max(d.heapMemory(), heapFor(live)+stacks+min(overhead, spare)))
+	debug.SetMemoryLimit(max(d.heapMemory()-lent, heapFor(live)+stacks+min(overhead, spare)))
 }
 
 // readMetrics returns the sum of some of the runtime's metrics.
@@ -169,10 +177,10 @@ func readMetrics(names ...string) (sum int64) {
 }
 
 // ownMemory returns the RAM that the node holds or sets aside for everything but its guests.
-func (d *daemon) ownMemory() int64 {
-	process := max(privateMemory(os.Getpid()), d.heapMemory())
+func (d *daemon) ownMemory(lent loan) int64 {
+	process := max(privateMemory(os.Getpid()), d.heapMemory()-lent.heap)
 	volumeServer := max(privateMemory(d.runtime.Volumes.Pid()), volumeServerMemory)
-	return process + volumeServer + d.runtime.Sandboxes.SpareBytes() + d.warmMemory() + d.margin()
+	return process + volumeServer + d.runtime.Sandboxes.SpareBytes() + d.warmMemory() - lent.warm + d.margin()
 }
 
 // privateMemory returns the RAM of a process, but for its program's text, or zero if it is gone.

@@ -49,7 +49,7 @@ func NoReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RAN
 
 // Budget is shared by some files. The zero value keeps none of them cached.
 type Budget struct {
-	Limit int64 // bytes
+	Limit int64 // Limit is in bytes. Once the budget is in use, only SetLimit may change it.
 
 	mu sync.Mutex
 	// files lists the files with cached pages, the least recently used first.
@@ -61,6 +61,21 @@ type Budget struct {
 	// behind lists the files with unwritten pages, the first that is due first. writing is set while a call of writeBehind is owed.
 	behind  list.List
 	writing bool
+}
+
+// SetLimit changes Limit. What is over it is evicted in the background.
+func (b *Budget) SetLimit(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.Limit = bytes
+	b.evictIfFullLocked()
+}
+
+func (b *Budget) evictIfFullLocked() {
+	if b.fullLocked() && !b.evicting {
+		b.evicting = true
+		go b.evict()
+	}
 }
 
 // File is one file's part of a Budget.
@@ -98,10 +113,7 @@ func (f *File) Used(off, n int64) {
 	}
 	b.bytes += f.bytesLocked()
 
-	if b.fullLocked() && !b.evicting {
-		b.evicting = true
-		go b.evict()
-	}
+	b.evictIfFullLocked()
 	if b.bytes > b.Limit+smallFileGrace || b.bytes > b.Limit && f.bytesLocked() >= smallFile {
 		f.evictLocked()
 	}
