@@ -228,6 +228,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [small-wakes](small-wakes.md): where the CPU time of one small wake goes.
 - [small-actors](small-actors.md): what makes the tail of a small wake, and when such an actor is loaded whole.
 - [placement-by-speed](placement-by-speed.md): a slow or busy node leaves wakes to others.
+- [small-tails](small-tails.md): a node with no free core declines wakes, and a small node lends its own RAM to guests.
 - [router-cache](router-cache.md): routers remember where actors are held, and keep their connections.
 - [held-sleepers](held-sleepers.md): a node keeps its sleepers.
 - [kept-connections](kept-connections.md): using one connection to a guest for several requests, without ever sending one twice.
