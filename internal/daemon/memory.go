@@ -115,22 +115,20 @@ func (d *daemon) startMemoryBound() {
 		d.shareCache(lowered)
 		room := max(d.runtime.Sandboxes.Room(d.node.GuestBytes()), minGuestMemory)
 		d.node.SetMachineRoom(room)
-		guestsPart := func(own int64) int64 { return min(max(d.Memory-own, min(d.Memory, minGuestMemory)), room) }
 
 		busy := d.node.BusyBytes() + d.runtime.Templates.Cached()
-		lendable := d.lendable(readMetrics("/gc/heap/live:bytes"))
-		unlent := d.ownMemory(loan{})
-		lent := lendable.upTo(need.note(busy, time.Now()) - (d.Memory - unlent))
+		lack := need.note(busy, time.Now()) - (d.Memory - d.ownMemory(loan{}))
+		lent := d.lendable(readMetrics("/gc/heap/live:bytes")).upTo(lack)
 		d.warm.SetLimit(d.warmMemory() - lent.warm)
 		d.limitHeap(lent.heap)
 		own.Store(d.ownMemory(lent))
-		forGuests := guestsPart(own.Load())
-		d.wholeRoom.free.Store(guestsPart(unlent-lendable.total()) - busy)
+		forGuests := min(max(d.Memory-own.Load(), min(d.Memory, minGuestMemory)), room)
 
 		// The templates' cached files are the guests' too, and may take up to half of their part.
 		d.runtime.Templates.SetLimit(forGuests / 2)
 		forActors := max(forGuests-d.runtime.Templates.Cached(), forGuests/4)
 		d.node.SetMemory(forActors)
+		d.wholeRoom.perWorker.Store((forActors - lent.total()) / int64(max(d.Workers, 1)))
 		d.runtime.SpareRAM.Store(forActors - d.node.GuestBytes())
 	}
 	rebalance()

@@ -12,11 +12,11 @@ const sandboxMemory = 32 << 20
 // wholeRoom says whether a small actor may be loaded whole. That spares it some tens of milliseconds, and a wake that finds
 // no RAM or no processor for it loses seconds. journal/small-actors.md has the figures.
 type wholeRoom struct {
-	free       atomic.Int64 // free is the RAM that the guests could have, less what the busy ones need.
+	perWorker  atomic.Int64 // perWorker is the actors' RAM, divided among the workers.
 	processors cgroup.BusyMeter
 }
 
-// has reports whether there is RAM for two more guests with so many bytes of their own: this one, and the next to wake.
+// has reports whether each worker has RAM for two guests with so many bytes of their own: one that runs, and one that is being saved.
 func (r *wholeRoom) has(bytes int64) bool {
-	return 2*(sandboxMemory+bytes) <= r.free.Load() && !r.processors.IsBusy()
+	return 2*(sandboxMemory+bytes) <= r.perWorker.Load() && !r.processors.IsBusy()
 }
