@@ -128,7 +128,7 @@ func (d *daemon) startMemoryBound() {
 		d.runtime.Templates.SetLimit(forGuests / 2)
 		forActors := max(forGuests-d.runtime.Templates.Cached(), forGuests/4)
 		d.node.SetMemory(forActors)
-		d.wholeRoom.perWorker.Store((forActors - lent.total()) / int64(max(d.Workers, 1)))
+		d.wholeRoom.perWorker.Store(forActors / int64(max(d.Workers, 1)))
 		d.runtime.SpareRAM.Store(forActors - d.node.GuestBytes())
 	}
 	rebalance()

@@ -11,9 +11,9 @@ import (
 // and leave spare ones unused. These values are judgements, and journal/storms.md has what they gain.
 const (
 	// A group yields once it has used yieldAfter of processor time beyond keptShare of one processor.
-	// It stops yielding as soon as it gets less than that share, so it cannot starve.
-	yieldAfter = 150 * time.Millisecond
-	keptShare  = 0.2
+	// It stops yielding as soon as it gets less than that share, so it cannot starve. journal/small-tails.md compares two shares.
+	yieldAfter = 100 * time.Millisecond
+	keptShare  = 0.5
 )
 
 // Yielder has a group yield to its siblings while it computes for long. It is safe for concurrent use.

@@ -62,7 +62,7 @@ func TestAGroupYieldsOnlyWhileItComputesForLongAndIsNotStarved(t *testing.T) {
 	compute(100*time.Millisecond, true)
 	want("1", "once it has company again")
 
-	compute(10*time.Millisecond, true)
+	compute(40*time.Millisecond, true)
 	want("0", "when it gets less than its share")
 	compute(100*time.Millisecond, false)
 	want("0", "once it has been stopped")
