@@ -71,7 +71,6 @@ These runs had one node with four workers and 691 MiB, on six cores of a busy ma
 | | `--varied` | its queue | `packed` | its queue | its restore | CPU time of a request of `packed`, with its hold |
 |---|---|---|---|---|---|---|
 | old | 183; 602; 1,358 | 5; 517; 1,205 | 67; 105; 128 | 3; 6; 16 | 15; 25; 34 | 632 |
-| the loan alone | LOANV |
 | the loan, and [sweeps whenever RAM is free](small-tails/sweep-when-free.patch) | 198; 438; 538 | 6; 112; 331 | 89; 126; 167 | 4; 22; 53 | 24; 43; 57 | 750 |
 | both, and [one wake's RAM kept free](small-tails/headroom.patch) | 164; 345; 454 | 3; 60; 310 | 85; 131; 168 | 3; 8; 28 | 28; 44; 58 | 725 |
 
@@ -90,7 +89,6 @@ Two nodes ran side by side, each with six workers on three cores and the same 42
 |---|---|---|
 | a fifth | 206; 1,752; 2,771, and 124; 1,256; 2,140 | 147; 588; 677, and 99; 444; 507 |
 | half, from 300 of computing on | 222; 1,321; 2,217, and 138; 866; 1,465 | 163; 870; 1,139, and 102; 443; 517 |
-| YIELD |
 
 We ran no storm with any of this.
 
