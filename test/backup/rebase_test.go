@@ -163,6 +163,12 @@ func TestARebaseThatIsRefusedChangesNothing(t *testing.T) {
 	a := s.show(id)
 	rig.Equal(t, "the actor", fmt.Sprint(a.Template, a.Rollbacks, s.snapshotsOf(id), s.ask(id, "log", "").Boot), "probe0 []"+boot)
 
+	for _, body := range []string{"{}", "null", " ", `{"template": ""}`, `{"keep": ["/tmp"]}`} {
+		resp, err := s.api.Do(t.Context(), http.MethodPost, "/v1/actors/"+id+"/reboot", nil, strings.NewReader(body))
+		rig.Check(t, err)
+		rig.Equal(t, "whether a reboot takes the body "+body, resp.Status == http.StatusOK, len(body) <= len("null"))
+	}
+
 	// A tenant may use another's template only once that is shared, and then gets its own copy.
 	theirs := tenant + "-a"
 	rig.Check(t, s.api.CreateActor(t.Context(), theirs, next))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"net/http"
 
@@ -10,24 +11,33 @@ import (
 
 // rebaseJSON is the body of a reboot that gives the actor another template.
 type rebaseJSON struct {
-	Template string   `json:"template"`
+	Template *string  `json:"template"`
 	Keep     []string `json:"keep"`
 }
 
-// planRebase makes req a rebase, as the request's body asks. key is the request's id.
+// planRebase makes req a rebase, if the request's body asks for one. key is the request's id.
 func (s *server) planRebase(r *http.Request, req *router.Request, key string) error {
-	var body rebaseJSON
-	if err := decodeJSON(r, &body, `nothing, or {"template": "NAME", "keep": ["/home/user"]}`); err != nil {
+	const shape = `no body, or {"template": "NAME", "keep": ["/home/user"]}`
+	text, err := readJSON(r, shape)
+	if err != nil || len(bytes.TrimSpace(text)) == 0 {
 		return err
 	}
+	var body rebaseJSON
+	if err := decodeStrictly(text, &body, shape); err != nil || body.Template == nil && body.Keep == nil {
+		return err // Many clients send {} or null with each call.
+	}
+	if query := r.URL.Query(); query.Has("rescue") || query.Has("build") {
+		return actor.Errorf(actor.BadRequest, "a reboot with another template takes neither rescue nor build")
+	}
+	template := *cmp.Or(body.Template, new(string))
 	if g := grantOf(r); !g.Manages() { // A template brings its own limits and secrets.
 		return actor.Errorf(actor.Forbidden, "this token is %v: a change of template needs an admin's or a tenant's", g)
 	}
 	keep, err := actor.CleanKept(body.Keep)
-	if err := cmp.Or(actor.CheckName("template name", body.Template), err); err != nil {
+	if err := cmp.Or(actor.CheckName("template name", template), err); err != nil {
 		return err
 	}
-	req.Reboot.Key = actor.RebootKey(key + "\x00onto " + body.Template)
+	req.Reboot.Key = actor.RebootKey(key + "\x00onto " + template)
 	err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
 		rec, err := s.record(r)
 		if err != nil {
@@ -37,8 +47,8 @@ func (s *server) planRebase(r *http.Request, req *router.Request, key string) er
 		if repeat, err := s.Registry.Actors().HasRebooted(r.Context(), rec, req.Reboot.Key); repeat || err != nil {
 			return err // The router answers a repeat from the record.
 		}
-		return s.withTemplate(r, body.Template, func(r *http.Request) (err error) {
-			req.Reboot.Onto, err = s.Registry.Templates().PlanRebase(r.Context(), rec, body.Template)
+		return s.withTemplate(r, template, func(r *http.Request) (err error) {
+			req.Reboot.Onto, err = s.Registry.Templates().PlanRebase(r.Context(), rec, template)
 			return err
 		})
 	})(nil, r)

@@ -42,9 +42,6 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 		return actor.Errorf(actor.BadRequest, "rescue must be true or false")
 	}
 	if r.ContentLength != 0 {
-		if rescue || r.URL.Query().Has("build") {
-			return actor.Errorf(actor.BadRequest, "a reboot with another template takes neither rescue nor build")
-		}
 		if err := s.planRebase(r, req, key); err != nil {
 			return err
 		}
