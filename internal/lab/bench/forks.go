@@ -35,6 +35,8 @@ type ForkCost struct {
 	// Source and Fork are the RAM that the node holds for the source while it is awake, and for one idle fork after one command.
 	Source int64 `json:"source_memory_bytes"`
 	Fork   int64 `json:"fork_memory_bytes"`
+	// Common is the RAM that the node holds once for all the idle forks, in pages that they share.
+	Common int64 `json:"common_memory_bytes"`
 }
 
 func (w Forks) needs(Config) (int64, []string) {
@@ -71,7 +73,7 @@ func (w Forks) run(ctx context.Context, r *run) (err error) {
 	if err != nil {
 		return err
 	}
-	if cost.Fork, err = w.weigh(ctx, r, weighed); err != nil {
+	if err := w.weigh(ctx, r, weighed, cost); err != nil {
 		return err
 	}
 	var forks []*benchActor
@@ -114,17 +116,18 @@ func (r *run) fork(ctx context.Context, source *benchActor, count int) (forks []
 	return forks, millis(time.Since(start)), nil
 }
 
-// weigh runs a command in one fork after another, and returns the RAM that each holds after a rest. Then it puts them to sleep.
-func (w Forks) weigh(ctx context.Context, r *run, forks []*benchActor) (bytes int64, err error) {
+// weigh runs a command in one fork after another, and notes the RAM that they hold after a rest. Then it puts them to sleep.
+func (w Forks) weigh(ctx context.Context, r *run, forks []*benchActor, cost *ForkCost) error {
 	held := r.heldMemory(ctx) + r.sharedMemory(ctx)
 	if err := r.useEach(ctx, "echo, one at a time", forks, workspace.Echo, 1); err != nil {
-		return 0, err
+		return err
 	}
 	if err := sleepUntil(ctx, time.Now().Add(w.Rest)); err != nil {
-		return 0, err
+		return err
 	}
-	bytes = (r.heldMemory(ctx) + r.sharedMemory(ctx) - held) / int64(len(forks))
-	return bytes, each(ctx, forks, r.parallelism(), func(ctx context.Context, s *benchActor) error { return r.pause(ctx, s, client.DropAll) })
+	cost.Common = r.sumOfGauge(ctx, commonMemory)
+	cost.Fork = (r.heldMemory(ctx) + r.sharedMemory(ctx) - held) / int64(len(forks))
+	return each(ctx, forks, r.parallelism(), func(ctx context.Context, s *benchActor) error { return r.pause(ctx, s, client.DropAll) })
 }
 
 // useEach adds a phase in which each fork gets a tool, so many at a time.
@@ -142,7 +145,8 @@ func (r *run) useEach(ctx context.Context, name string, forks []*benchActor, too
 		return err
 	}
 	r.addToolPhase(ctx, name, samples, before)
-	r.report.note("After %q, the nodes held %s for actors.", name, mib(r.heldMemory(ctx)))
+	r.report.note("After %q, the nodes held %s for actors, and %s of pages that they share.",
+		name, mib(r.heldMemory(ctx)), mib(r.sumOfGauge(ctx, commonMemory)))
 	return nil
 }
 
@@ -150,9 +154,9 @@ func (Forks) audit(ctx context.Context, r *run) error { return Workspaces{}.audi
 
 func (r *Report) forkTable() Table {
 	t := Table{Title: "Forks"}
-	t.Add("", "ms to make all", "RAM of the source", "RAM of an idle fork")
+	t.Add("", "ms to make all", "RAM of the source", "RAM of an idle fork", "RAM that all share")
 	if c := r.Forks; c != nil {
-		t.Add(r.Actors, c.Making, mib(c.Source), mib(c.Fork))
+		t.Add(r.Actors, c.Making, mib(c.Source), mib(c.Fork), mib(c.Common))
 	}
 	return t
 }

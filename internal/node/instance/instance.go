@@ -24,6 +24,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/instance/lending"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
@@ -64,6 +65,8 @@ type instance struct {
 	share     *templatemount.Handle
 	templates *templatemount.Pool
 	charge    charge
+	// member is nil unless the guest may share memory.
+	member *lending.Member
 
 	// port is where the template says that the guest listens.
 	port int
@@ -298,6 +301,7 @@ func (inst *instance) Close() {
 	if inst.sandbox != nil {
 		errs = append(errs, inst.sandbox.Close())
 	}
+	inst.member.Leave()
 	if inst.volume != nil {
 		errs = append(errs, inst.volume.Close())
 	}

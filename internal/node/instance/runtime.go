@@ -16,11 +16,13 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/instance/lending"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/templatemount"
 	"github.com/torpor-dev/torpor/internal/sandbox/volume/unpack"
@@ -53,6 +55,8 @@ type Runtime struct {
 	SpareRAM atomic.Int64
 	// ReserveForSweep, if set, is node.Node.ReserveForSweep.
 	ReserveForSweep func(bytes int64) (release func(), ok bool)
+	// Loans has the memory that guests share.
+	Loans lending.Pool
 
 	processors cgroup.BusyMeter
 }
@@ -75,6 +79,7 @@ type startOptions struct {
 	rescue bool // rescue makes a boot first put the guest agent among the files.
 	// lineage is zero for the guest that a template is made of.
 	lineage lineage
+	kin     lending.Kin // kin is zero if the guest shares no memory.
 }
 
 func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Template, opts startOptions) (node.Instance, error) {
@@ -105,6 +110,7 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	opts.lineage = lineage{rec.UID, rec.Rollbacks}
 	opts.rescue = len(rec.Command) > 0
 	opts.share = rt.Templates.Join(t)
+	opts.kin = rt.kinOf(rec, t)
 	catchesUp := rec.Head.Awake && image.Build() != ""
 	thaws := catchesUp && !opts.frozen
 	opts.frozen = opts.frozen || catchesUp
@@ -201,6 +207,13 @@ func (rt *Runtime) start(ctx context.Context, image *checkpoint.Image, spec acto
 		Program:     func() *os.File { return agent },
 
 		ReserveForSweep: rt.ReserveForSweep,
+		Lender: func() pager.Lender {
+			if opts.kin == (lending.Kin{}) {
+				return nil
+			}
+			inst.member = rt.Loans.Join(opts.kin, image)
+			return inst.member
+		},
 		Files: func() (root, unlinked *os.File, err error) {
 			if err := mount(); err != nil {
 				return nil, nil, err

@@ -118,6 +118,7 @@ func (s *Sandbox) Fill(ctx context.Context) error {
 type Usage struct {
 	Present int64 // Present is in the memory file.
 	Lowered int64 // Lowered is absent, and the image has it.
+	Lent    int64 // Lent is absent, and a file that other guests share has it.
 	Stored  int64 // Stored is absent, and only Memory has it.
 
 	// These are the space that the compressed image takes.
@@ -130,7 +131,8 @@ func (s *Sandbox) Usage() Usage {
 	var absent int64
 	u.Present, absent = s.pager.Size()
 	u.Lowered = min(absent, s.pager.Lowered())
-	u.Stored = absent - u.Lowered
+	u.Lent = min(absent-u.Lowered, s.pager.Lent())
+	u.Stored = absent - u.Lowered - u.Lent
 	u.ImageInRAM, u.ImageOnDisk = s.pager.ImageBytes()
 	return u
 }

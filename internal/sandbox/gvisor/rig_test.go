@@ -23,6 +23,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
+	"github.com/torpor-dev/torpor/internal/sandbox/pager"
 )
 
 const (
@@ -188,6 +189,7 @@ func (m *ram) Discard(off, n int64) error {
 // rig is a pool, and a plain folder that serves as one guest's volume.
 type rig struct {
 	sweepAfter func() int // sweepAfter, if set, makes the guests' Memory a pager.Sweeper.
+	lender     *lender    // lender, if set, is that of the next restore.
 
 	restoreFrozen bool // restores leave their guests frozen
 
@@ -267,6 +269,9 @@ func (r *rig) start(from *image) (*guest, error) {
 	o.Memory = g.memory
 	if r.sweepAfter != nil {
 		o.Memory = sweptRAM{g.memory, r.sweepAfter}
+	}
+	if r.lender != nil {
+		o.Lender = func() pager.Lender { return r.lender }
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()

@@ -69,6 +69,7 @@ type Sandbox struct {
 	leanHeap     int64 // leanHeap is the sentry's own RAM before the save that followed such a one.
 
 	takesLateVolume bool // takesLateVolume is the build's prepared.LateVolume.
+	borrows         bool // borrows is its prepared.Borrows.
 }
 
 // Link returns the node's end of the guest's only network link, for network.New. The sandbox closes it.

@@ -54,6 +54,8 @@ type Options struct {
 	DiskStalled func() bool
 	// ReserveForSweep, if set, is pager.Pager.Reserve.
 	ReserveForSweep func(bytes int64) (release func(), ok bool)
+	// Lender, if set, is called at a restore by a build that can borrow pages. It returns pager.Pager.Lender.
+	Lender func() pager.Lender
 }
 
 const (
@@ -122,6 +124,7 @@ type prepared struct {
 	Types  uint64          // Types is a hash of all the types that the sentry can save.
 
 	LateVolume bool // LateVolume is set if the build can begin a restore before it has its volume.
+	Borrows    bool // Borrows is set if the build can map pages from a loan.
 }
 
 // prepare gives the sentry its network link and the pager's files, and gets its two memory files in return.
@@ -147,6 +150,7 @@ func (s *Sandbox) prepare(theirs []*os.File, known prepared) (result prepared, e
 		return result, s.explainCallError(err)
 	}
 	s.takesLateVolume = result.LateVolume
+	s.borrows = result.Borrows
 	if err := s.shareTallyLocked(); err != nil {
 		return result, err
 	}
@@ -289,6 +293,9 @@ func (s *Sandbox) restoreLocked(ctx context.Context, o Options, args guestArgs) 
 	pageMap, kernel, err := splitState(saved)
 	if err != nil {
 		return err
+	}
+	if s.borrows && o.Lender != nil {
+		s.pager.Lender, s.pager.HandOver = o.Lender(), s.handOverLoan
 	}
 	s.pager.Start(s.memoryFiles[1], o.Memory, s.ceiling.Load(), s.fail)
 	if err := s.pager.Restore(pageMap); err != nil {

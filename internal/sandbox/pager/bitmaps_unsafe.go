@@ -17,12 +17,33 @@ type bitmaps struct {
 	likely []atomic.Uint64 // A likely page is expected to be used, so the sentry maps it unasked.
 	// The file has a fourth bitmap, which only the sentry uses.
 
-	mapping []byte
+	*sharedWords
 }
 
 // newBitmaps returns empty bitmaps, and the file through which the sentry maps them.
 func newBitmaps() (*bitmaps, *os.File, error) {
 	const words = maxPages / blockPages
+	all, file, err := newSharedWords(4 * words)
+	if err != nil {
+		return nil, nil, err
+	}
+	b := &bitmaps{
+		absent:      all.words[:words],
+		cold:        all.words[words : 2*words],
+		likely:      all.words[2*words : 3*words],
+		sharedWords: all,
+	}
+	return b, file, nil
+}
+
+// sharedWords is a file in RAM that both the pager and the sentry map.
+type sharedWords struct {
+	words   []atomic.Uint64
+	mapping []byte
+}
+
+// newSharedWords returns so many zeros, and the file through which the sentry maps them.
+func newSharedWords(count int) (*sharedWords, *os.File, error) {
 	fd, err := unix.MemfdCreate("bitmaps", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return nil, nil, err
@@ -30,25 +51,18 @@ func newBitmaps() (*bitmaps, *os.File, error) {
 	file := os.NewFile(uintptr(fd), "bitmaps")
 	defer runtime.KeepAlive(file)
 	var mapping []byte
-	if err = unix.Ftruncate(fd, 4*words*8); err == nil {
+	if err = unix.Ftruncate(fd, int64(count)*8); err == nil {
 		// The file's size is sealed, so that the sandbox cannot make our mapping fault.
 		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
 	}
 	if err == nil {
-		mapping, err = unix.Mmap(fd, 0, 4*words*8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		mapping, err = unix.Mmap(fd, 0, count*8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	if err != nil {
 		file.Close()
 		return nil, nil, err
 	}
-	all := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&mapping[0])), 4*words)
-	b := &bitmaps{
-		absent:  all[:words],
-		cold:    all[words : 2*words],
-		likely:  all[2*words : 3*words],
-		mapping: mapping,
-	}
-	return b, file, nil
+	return &sharedWords{unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&mapping[0])), count), mapping}, file, nil
 }
 
-func (b *bitmaps) close() { unix.Munmap(b.mapping) }
+func (w *sharedWords) close() { unix.Munmap(w.mapping) }

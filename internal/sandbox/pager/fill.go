@@ -87,7 +87,7 @@ func (p *Pager) absentPages() (pages []uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for n, b := range p.blocks.all() {
-		pages = appendPages(pages, n, b.absent&^b.inImage)
+		pages = appendPages(pages, n, b.absent&^(b.inImage|b.lent))
 	}
 	return pages
 }
@@ -114,9 +114,9 @@ func (p *Pager) awaitLoads(ctx context.Context) error {
 func (p *Pager) noteMiss(page uint32, count int) {
 	recaller, ok := p.memory.(Recaller)
 	p.mu.Lock()
-	isInImage := p.blocks.has(page, inImage)
+	isNear := p.blocks.has(page, inImage) || p.blocks.has(page, lent)
 	p.mu.Unlock()
-	if isInImage || p.considerSweep(count) { // The image has a predictor of its own.
+	if isNear || p.considerSweep(count) { // The image has a predictor of its own, and a loan needs none.
 		return
 	}
 	p.considerOwnSweep(1)
@@ -134,6 +134,10 @@ func (p *Pager) stream(ctx context.Context, pages []uint32) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if len(pages) >= askPages {
+		p.considerLoan(ctx, pages)
+	}
+	_, pages = p.lentOf(pages)
 	pages = p.mark(pages, func(b *block) *uint64 { return &b.streaming })
 	if len(pages) == 0 {
 		return nil

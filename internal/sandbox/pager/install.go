@@ -63,6 +63,7 @@ func (p *Pager) beginInstall(n uint32, set uint64) (*block, uint64) {
 	p.awaitWritesLocked(b, set)
 	set &= b.absent
 	b.writing |= set
+	p.stopLendingLocked(n, b, set)
 	return b, set
 }
 

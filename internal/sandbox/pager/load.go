@@ -47,11 +47,15 @@ func (p *Pager) Restore(pageMap []byte) error {
 // prefetch loads the working set, or else all of memory. If that fails, a page that the guest does need is asked for
 // again by its fault.
 func (p *Pager) prefetch() {
+	p.considerLoan(p.prefetchCtx, nil)
 	if p.considerSweep(0) {
 		return
 	}
 	defer p.considerOwnSweep(0)
 	set, _ := p.memory.WorkingSet(p.ctx) // Without one, the guest only waits longer.
+	if borrowed, own := p.lentOf(set); len(borrowed) > copiedAhead {
+		set = own
+	}
 	if len(set) > maxAwaited {
 		_ = p.stream(p.prefetchCtx, set)
 		return
@@ -124,11 +128,17 @@ func (p *Pager) beginLoading(s, within span, patience time.Duration) (pages []ui
 		}
 		p.arrived.Wait()
 	}
-	if s.end-s.start == 1 {
-		s = p.pattern.window(p.blocks, s.start, within)
+	// A window around a lent page has only lent pages, and one around any other has none.
+	alike := absent
+	switch {
+	case s.end-s.start > 1:
+	case p.blocks.has(s.start, lent):
+		s, alike = p.copyWindowLocked(s.start, within), lent
+	default:
+		s, alike = p.pattern.window(p.blocks, s.start, within), notLent
 	}
 	for n, b := range p.blocks.within(s.start, s.end) {
-		set := b.absent &^ b.loading & mask(n, s.start, s.end)
+		set := alike(b) &^ b.loading & mask(n, s.start, s.end)
 		b.loading |= set
 		b.faulted |= set
 		pages = appendPages(pages, n, set)
@@ -145,6 +155,9 @@ func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) e
 	p.busy.Add(1)
 	defer p.busy.Add(-1)
 	rest, err := p.loadFromImage(pages, count)
+	if err == nil {
+		rest, err = p.copyLent(rest, count)
+	}
 	if err == nil && len(rest) > 0 {
 		err = p.loadFromMemory(ctx, rest, count)
 	}

@@ -55,7 +55,7 @@ func (p *Pager) countAbsent(pages []uint32) (count int) {
 	defer p.mu.Unlock()
 	for n, set := range setsOf(pages) {
 		if b := p.blocks.find(n); b != nil {
-			count += bits.OnesCount64(set & b.absent &^ b.inImage)
+			count += bits.OnesCount64(set & b.absent &^ (b.inImage | b.lent))
 		}
 	}
 	return count

@@ -18,7 +18,8 @@
 //   - It writes those that are still absent to the file, keeps a digest of each (install.go), and lets the thread go
 //     on.
 //
-// A guest that faults often is given all of its memory at once (sweep.go).
+// A guest that faults often is given all of its memory at once (sweep.go). Guests that began from one checkpoint read
+// their absent pages in one sealed file, and load only those that they write to (loan.go).
 //
 // The pager writes only to absent pages, so it can load while the guest runs. A page becomes absent again only while
 // the guest is frozen (lower.go). At a save, absent pages are unchanged, holes are zeros, and present pages are
@@ -85,6 +86,9 @@ type Pager struct {
 	Descriptor func(theirs int) (ours int, err error)
 	// Reserve, if set before Start, reports whether the node has RAM to spare for a sweep. release follows the sweep.
 	Reserve func(bytes int64) (release func(), ok bool)
+	// Lender, if set before Start, is asked for a loan. HandOver then gives that to the sentry, and the caller keeps both files.
+	Lender   Lender
+	HandOver func(sealed, bitmap *os.File) error
 
 	sockets  []*os.File      // The sentry's requests arrive on these.
 	shared   *bitmaps        // The sentry maps these too.
@@ -94,6 +98,7 @@ type Pager struct {
 	image    image
 	sweep    sweepState
 	ownSweep sweepState
+	loan     loanState
 
 	// Save and Lower leave their work here, for the goroutine that gets the sentry's next opSave or opLower.
 	pendingSave  chan func()
@@ -217,6 +222,7 @@ func (p *Pager) Close() {
 		p.filler.Close()
 	}
 	p.shared.close()
+	p.closeLoan()
 }
 
 // KeepPages keeps the memory file's pages from being freed until free is called, which must follow Close.
@@ -283,6 +289,7 @@ func (p *Pager) clearAbsentLocked(n uint32, b *block, set uint64) {
 	if set == 0 {
 		return
 	}
+	p.stopLendingLocked(n, b, set)
 	b.absent &^= set
 	p.setInImageLocked(b, b.inImage&^set)
 	p.shared.absent[n].Store(b.absent)

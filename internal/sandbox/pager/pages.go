@@ -37,6 +37,8 @@ type block struct {
 	streaming uint64 // A stream from Memory is fetching these, and perhaps a fault too. The bit stays set until that stream has ended.
 	writing   uint64 // These are absent, and an install is writing them. Only that install may make them present.
 	inImage   uint64 // These are absent, and the image has them.
+	pristine  uint64 // These have been absent ever since the restore, and no install has begun to write them.
+	lent      uint64 // These are pristine, and a loan has them, or soon will.
 	used      uint64 // These are known to have been used, whatever the cold bitmap says.
 	kept      uint64 // The last lowering left these in RAM, because the guest keeps using them and not their neighbours.
 
@@ -256,6 +258,7 @@ func decode(pageMap []byte) (t table, err error) {
 			b.stored |= mask(n, uint32(start), uint32(end))
 			b.restored = b.stored
 			b.absent = b.stored
+			b.pristine = b.stored
 		}
 	}
 	return t, nil
@@ -264,6 +267,8 @@ func decode(pageMap []byte) (t table, err error) {
 // These pick one of a block's sets, for table.has.
 func absent(b *block) uint64  { return b.absent }
 func inImage(b *block) uint64 { return b.inImage }
+func lent(b *block) uint64    { return b.lent }
+func notLent(b *block) uint64 { return b.absent &^ b.lent }
 func faulted(b *block) uint64 { return b.faulted }
 func probed(b *block) uint64  { return b.probes }
 

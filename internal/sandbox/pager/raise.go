@@ -37,6 +37,7 @@ func (p *Pager) Wake() {
 	p.mu.Lock()
 	wasLowered := p.predictor.asleep
 	p.predictor.asleep = false
+	p.loan.copies = 0
 	if wasLowered {
 		p.streamImageLocked(p.predictor.firstScope(), threadsFor(p.ctx, streamThreads))
 	}

@@ -73,7 +73,7 @@ func (p *Pager) considerSweep(pages int) bool {
 	if !ok || s.stop != nil || !s.isDue(sweeper.SweepAfter) {
 		return s.stop != nil
 	}
-	bytes := (p.absent.Load() - p.lowered.Load()) * pageSize
+	bytes := (p.absent.Load()-p.lowered.Load())*pageSize - p.Lent()
 	if bytes <= 0 {
 		return false
 	}

@@ -78,21 +78,24 @@ func (s *Space) Sweep(ctx context.Context, pages []uint32, fn func(first uint32,
 }
 
 func (s *Space) loadRuns(ctx context.Context, pages []uint32, sweep bool, fn func(first uint32, data []byte) error) error {
-	return s.load(ctx, pages, sweep, func(batch []page) error {
-		buf, free := runBuffers.Get()
-		defer free()
-		for len(batch) > 0 {
-			n := 1
-			for n < min(len(batch), runPages) && batch[n].n == batch[0].n+uint32(n) {
-				n++
-			}
-			if err := fn(batch[0].n, joinPages(batch[:n], buf)); err != nil {
-				return err
-			}
-			batch = batch[n:]
+	return s.load(ctx, pages, sweep, func(batch []page) error { return passRuns(batch, fn) })
+}
+
+// passRuns calls fn with each run of neighbours in a batch.
+func passRuns(batch []page, fn func(first uint32, data []byte) error) error {
+	buf, free := runBuffers.Get()
+	defer free()
+	for len(batch) > 0 {
+		n := 1
+		for n < min(len(batch), runPages) && batch[n].n == batch[0].n+uint32(n) {
+			n++
 		}
-		return nil
-	})
+		if err := fn(batch[0].n, joinPages(batch[:n], buf)); err != nil {
+			return err
+		}
+		batch = batch[n:]
+	}
+	return nil
 }
 
 // joinPages returns the bytes of some pages. It copies them to buf, unless they are already contiguous, as those of one
