@@ -16,11 +16,24 @@ type bug struct {
 	// patch is set for a bug in SeaweedFS, and names the patch of ours that has the place.
 	// Then sound and broken are each plain text within one line that the patch adds.
 	patch string
+	// sandboxPatch is the same for a bug in gVisor.
+	sandboxPatch string
 	// runsProgram is set if the test runs bin/torpor, which must then be built with the bug.
 	runsProgram bool
 }
 
-var bugs = slices.Concat(stepBugs, logBugs, keeperBugs)
+var bugs = slices.Concat(stepBugs, logBugs, keeperBugs, loanBugs)
+
+// patchFile returns the patch that has the bug's place, or nothing if that is in a Go file of ours.
+func (b bug) patchFile() string {
+	switch {
+	case b.patch != "":
+		return "third_party/seaweedfs/patches/" + b.patch
+	case b.sandboxPatch != "":
+		return "third_party/gvisor/patches/" + b.sandboxPatch
+	}
+	return ""
+}
 
 var stepBugs = []bug{
 	// Promise 1: no silent rollback.

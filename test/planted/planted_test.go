@@ -25,7 +25,7 @@ func TestEveryBugStillApplies(t *testing.T) {
 			t.Errorf("%s: %v", b.name, err)
 		}
 		file, text, err := source.plant(b)
-		if err == nil && b.patch == "" {
+		if err == nil && b.patchFile() == "" {
 			_, err = parser.ParseFile(token.NewFileSet(), file, text, parser.SkipObjectResolution)
 		}
 		if err != nil {

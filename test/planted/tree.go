@@ -100,7 +100,7 @@ func (t *tree) findTest(test string) (string, error) {
 // It looks for the bug's code as it is written, anywhere. If there is none, it looks in the bug's function for
 // the same code with other names. Anywhere else, that would too often be other code of the same shape.
 func (t *tree) plant(b bug) (file string, text []byte, err error) {
-	if b.patch != "" {
+	if b.patchFile() != "" {
 		return t.plantInPatch(b)
 	}
 	sound := split(b.sound, 0)
@@ -122,9 +122,9 @@ func (t *tree) plant(b bug) (file string, text []byte, err error) {
 	return "", nil, fmt.Errorf("the code that this bug replaces has changed, so write the bug again for the new code: %s", b.sound)
 }
 
-// plantInPatch is plant for a bug in one of our patches to SeaweedFS.
+// plantInPatch is plant for a bug in one of our patches.
 func (t *tree) plantInPatch(b bug) (file string, text []byte, err error) {
-	file = filepath.Join("third_party/seaweedfs/patches", b.patch)
+	file = b.patchFile()
 	text, err = os.ReadFile(filepath.Join(t.root, file))
 	if err != nil {
 		return "", nil, err

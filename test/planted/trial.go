@@ -38,9 +38,14 @@ func (t *tree) copyWithBug(dir string, b bug) error {
 	if err != nil {
 		return err
 	}
-	program := "torpor" // This is the program that has the bug.
-	if b.patch != "" {
-		program = "weed"
+	program, target := "torpor", "" // These are the program that has the bug, and what builds it if the test needs that.
+	switch {
+	case b.patch != "":
+		program, target = "weed", "seaweedfs"
+	case b.sandboxPatch != "":
+		program, target = "sandbox", "sandbox"
+	case b.runsProgram:
+		target = "torpor"
 	}
 	links := []string{"build"}
 	for _, entry := range built {
@@ -53,13 +58,7 @@ func (t *tree) copyWithBug(dir string, b bug) error {
 			return err
 		}
 	}
-	var target string
-	switch {
-	case b.patch != "":
-		target = "seaweedfs"
-	case b.runsProgram:
-		target = "torpor"
-	default:
+	if target == "" {
 		return nil
 	}
 	if out, err := exec.Command("make", "-C", dir, target).CombinedOutput(); err != nil {

@@ -44,6 +44,9 @@ func main() {
 		children[os.Args[1]]()
 		return
 	}
+	if size := os.Getenv("MIXED"); size != "" {
+		ops["mixed"](args{size})
+	}
 	http.HandleFunc("/echo", echo)
 	http.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		defer func() {

@@ -138,7 +138,7 @@ var waysToWrite = map[string]func(pg int){
 
 // trace has a child write the pages, as a debugger does. It stops this process's first thread meanwhile.
 func trace(pgs []int) {
-	cmd := exec.Command("/bin/guest", "tracer")
+	cmd := exec.Command("/proc/self/exe", "tracer")
 	in := must(cmd.StdinPipe())
 	cmd.Stderr = os.Stderr
 	check(cmd.Start())
@@ -198,6 +198,12 @@ func init() {
 			}
 		}
 		return versionsSum()
+	}
+	// crash is change, and then an exit with no answer.
+	ops["crash"] = func(a args) any {
+		ops["change"](a)
+		os.Exit(1)
+		return nil
 	}
 	// versions returns a checksum of what the heap should hold.
 	ops["versions"] = func(args) any { return versionsSum() }
