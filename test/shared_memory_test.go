@@ -151,7 +151,8 @@ func TestActorsThatShareMemorySurviveAnyHistory(t *testing.T) {
 	for step := range *kinSteps {
 		at := random.IntN(len(family))
 		a := family[at]
-		what := pick("write", "write", "write", "write", "write", "look", "pause", "pause", "move", "fork", "snapshot", "rewind", "crash", "export")
+		what := pick("write", "write", "write", "write", "write", "look", "pause", "pause", "move",
+			"fork", "snapshot", "rewind", "crash", "export")
 		t.Log(step, what, a.id)
 		switch what {
 		case "write":

@@ -123,11 +123,12 @@ func TestEachWayToWriteABorrowedPageShowsInThatGuestAlone(t *testing.T) {
 		bystander.awaitLoan()
 		writer := r.borrow(from, shared, versions)
 		writer.awaitLoan()
+		writer.change(3000, 1, 99, "look")
+		if lent := writer.Usage().Lent; lent < 12*mib {
+			t.Fatalf("only %d bytes are still lent after a read of the heap", lent)
+		}
 		for i, how := range waysToWrite {
 			writer.change(48, 4, uint32(i), how)
-		}
-		if lent := writer.Usage().Lent; lent < 8*mib {
-			t.Errorf("the writer has only %d bytes left that are lent, so its last writes show little", lent)
 		}
 		writer.do("verify", 1)
 		bystander.do("verify", 1)

@@ -148,7 +148,8 @@ func (p *Pager) closeLoan() {
 // Preconditions: p.mu is held.
 func (p *Pager) stopLendingLocked(n uint32, b *block, set uint64) {
 	b.pristine &^= set
-	if set &= b.lent; set == 0 {
+	set &= b.lent
+	if set == 0 {
 		return
 	}
 	b.lent &^= set

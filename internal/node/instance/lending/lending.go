@@ -112,7 +112,8 @@ func (m *Member) Leave() {
 	m.hasLeft = true
 	m.family.loaded -= m.loaded
 	m.giveBackLocked()
-	if m.family.members--; m.family.members == 0 {
+	m.family.members--
+	if m.family.members == 0 {
 		delete(p.families, m.kin)
 	}
 }
@@ -124,7 +125,8 @@ func (m *Member) giveBackLocked() {
 		return
 	}
 	m.file = nil
-	if f.borrowers--; f.borrowers > 0 {
+	f.borrowers--
+	if f.borrowers > 0 {
 		return
 	}
 	if m.family.file == f {
@@ -132,7 +134,8 @@ func (m *Member) giveBackLocked() {
 	}
 	f.cancel()
 	go func() {
-		if <-f.done; f.err == nil {
+		<-f.done
+		if f.err == nil {
 			f.sealed.Close()
 			m.pool.bytes.Add(-f.bytes())
 		}
@@ -148,7 +151,8 @@ func (m *Member) Offer(ctx context.Context, wanted []uint32) *pager.Loan {
 	}
 	f := m.file
 	same, err := f.inherited.SameMemory(ctx, m.image)
-	if m.isEstranged = err == nil && 2*same.Len() < leastPages; err != nil || m.isEstranged {
+	m.isEstranged = err == nil && 2*same.Len() < leastPages
+	if err != nil || m.isEstranged {
 		m.pool.mu.Lock()
 		defer m.pool.mu.Unlock()
 		m.giveBackLocked()
@@ -165,7 +169,8 @@ func (m *Member) borrowExisting() bool {
 }
 
 func (m *Member) borrowLocked() bool {
-	if m.file = m.family.file; m.file != nil {
+	m.file = m.family.file
+	if m.file != nil {
 		m.file.borrowers++
 	}
 	return m.file != nil
@@ -185,7 +190,8 @@ func (m *Member) considerMaking(ctx context.Context, wanted []uint32) bool {
 		return false
 	}
 	f := &file{inherited: inherited, pages: inherited.Pages().Len(), done: make(chan struct{})}
-	if m.isEstranged = f.pages < leastPages; m.isEstranged {
+	m.isEstranged = f.pages < leastPages
+	if m.isEstranged {
 		return false
 	}
 	needed := inherited.Pages().Among(wanted)
