@@ -143,6 +143,7 @@ func (p *Pager) beginLoading(s, within span, patience time.Duration) (pages []ui
 		b.faulted |= set
 		pages = appendPages(pages, n, set)
 	}
+	p.noteMissedLocked(pages)
 	return pages, nil
 }
 

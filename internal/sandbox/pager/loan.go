@@ -23,8 +23,9 @@ import (
 //
 // The other end is patch 0640-borrowed-pages. journal/shared-memory.md has the measurements.
 const (
-	// A guess of at least askPages is worth asking for a loan.
+	// The pager asks for a loan before a guess of askPages or more, and after each askEvery pages of faults.
 	askPages = 16 << 20 / pageSize
+	askEvery = 4 << 20 / pageSize
 	// The lent pages of a working set are copied ahead if there are at most copiedAhead. They are likely to be written.
 	copiedAhead = 16 << 20 / pageSize
 
@@ -37,8 +38,8 @@ const (
 
 // A Lender finds loans for one guest.
 type Lender interface {
-	// Offer returns a loan, or nil if none is worth it now. wanted has the sorted pages that the guest would otherwise load on
-	// a guess, if any. It is not called again once it has returned a loan.
+	// Offer returns a loan, or nil if none is worth it now. wanted has pages that the guest has just loaded, or is about to
+	// for lack of a loan. It is not called again once it has returned a loan.
 	Offer(ctx context.Context, wanted []uint32) *Loan
 }
 
@@ -52,8 +53,8 @@ type Loan struct {
 
 // loanState is the pager's side of a loan.
 type loanState struct {
-	asking sync.Mutex // asking is held during an Offer, and guards taken. It is taken before Pager.mu.
-	taken  bool
+	asking sync.Mutex // asking is held during an Offer, and is taken before Pager.mu.
+	taken  atomic.Bool
 
 	pages atomic.Int64 // pages counts the lent pages.
 
@@ -61,6 +62,7 @@ type loanState struct {
 	file   *sealed.File
 	bitmap *sharedWords // bitmap is the sentry's copy of each block.lent. The pager never reads it.
 	copies int          // copies counts this awake period's faults on lent pages.
+	missed []uint32     // missed has the pages that faults have loaded since the Lender was last told.
 }
 
 // Lent returns the bytes of the absent pages that a loan has, or soon will.
@@ -73,14 +75,14 @@ func (p *Pager) considerLoan(ctx context.Context, wanted []uint32) {
 	}
 	p.loan.asking.Lock()
 	defer p.loan.asking.Unlock()
-	if p.loan.taken {
+	if p.loan.taken.Load() {
 		return
 	}
 	loan := p.Lender.Offer(ctx, wanted)
 	if loan == nil {
 		return
 	}
-	p.loan.taken = true
+	p.loan.taken.Store(true)
 	p.mu.Lock()
 	for n, set := range loan.Pages {
 		if b := p.blocks.find(n); b != nil {
@@ -95,6 +97,20 @@ func (p *Pager) considerLoan(ctx context.Context, wanted []uint32) {
 			p.endLoan() // The guest gets its pages from Memory, as if there had been no offer.
 		}
 	}()
+}
+
+// noteMissedLocked has a loan considered in the background, once faults have loaded enough.
+//
+// Preconditions: p.mu is held, by one of p.tasks.
+func (p *Pager) noteMissedLocked(pages []uint32) {
+	if p.Lender == nil || p.loan.taken.Load() {
+		return
+	}
+	p.loan.missed = append(p.loan.missed, pages...)
+	if missed := p.loan.missed; len(missed) >= askEvery {
+		p.loan.missed = nil
+		p.tasks.Go(func() { p.considerLoan(p.prefetchCtx, missed) })
+	}
 }
 
 // borrow waits for a loan's file, and gives it to the sentry.

@@ -1,7 +1,7 @@
 // Package lending decides which guests of a node share memory, and keeps the sealed files that they borrow it from.
 //
 // Guests are kin if they have one owner, and began from one checkpoint: a warm template's, a snapshot's, or the one that they
-// were forked from. A file is made only once kin have between them been about to load half of what it would hold. So guests
+// were forked from. A file is made only once kin have between them loaded, or are about to load, half of what it would hold. So guests
 // that use little of what they inherited cost nothing, and nor does one that is alone. The file goes with its last borrower.
 //
 // Package pager says what a guest does with a loan, and journal/shared-memory.md has the reasons for the rules.
@@ -76,8 +76,10 @@ type Member struct {
 
 	// Only Offer and Leave use these, and they never overlap.
 	hasLeft bool
-	loaded  int   // loaded counts the inherited pages that it has loaded on a guess, for lack of a loan.
+	loaded  int   // loaded counts the inherited pages that it has loaded for lack of a loan.
 	file    *file // file is the one that it borrows.
+	// inherited is nil until a file is first considered.
+	inherited *checkpoint.Inherited
 	// isEstranged is set once the guest is known to have inherited too little. It cannot come to have more.
 	isEstranged bool
 }
@@ -149,6 +151,7 @@ func (m *Member) Offer(ctx context.Context, wanted []uint32) *pager.Loan {
 	if m.isEstranged || !m.borrowExisting() && !m.considerMaking(ctx, wanted) {
 		return nil
 	}
+	m.inherited = nil
 	f := m.file
 	same, err := f.inherited.SameMemory(ctx, m.image)
 	m.isEstranged = err == nil && 2*same.Len() < leastPages
@@ -185,16 +188,19 @@ func (m *Member) considerMaking(ctx context.Context, wanted []uint32) bool {
 	if isAlone || len(wanted) == 0 {
 		return false
 	}
-	inherited, err := m.image.InheritedMemory(ctx)
-	if err != nil {
-		return false
+	if m.inherited == nil {
+		var err error
+		if m.inherited, err = m.image.InheritedMemory(ctx); err != nil {
+			return false
+		}
 	}
-	f := &file{inherited: inherited, pages: inherited.Pages().Len(), done: make(chan struct{})}
+	f := &file{inherited: m.inherited, pages: m.inherited.Pages().Len(), done: make(chan struct{})}
 	m.isEstranged = f.pages < leastPages
 	if m.isEstranged {
+		m.inherited = nil
 		return false
 	}
-	needed := inherited.Pages().Among(wanted)
+	needed := m.inherited.Pages().Among(wanted)
 	p.mu.Lock()
 	m.loaded += needed
 	m.family.loaded += needed
@@ -204,7 +210,7 @@ func (m *Member) considerMaking(ctx context.Context, wanted []uint32) bool {
 		return m.borrowExisting()
 	}
 
-	// The guest would load the needed pages anyway, so only the rest takes RAM from others.
+	// The guest would hold the needed pages anyway, so only the rest takes RAM from others.
 	release, hasRoom := func() {}, true
 	if p.Reserve != nil && f.pages-needed > leastPages {
 		release, hasRoom = p.Reserve(int64(f.pages-needed) * actor.PageSize)
