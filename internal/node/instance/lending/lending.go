@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
@@ -21,8 +22,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
 
-// leastPages is the least that is worth a file. A sandbox costs about as much by itself.
-const leastPages = 32 << 20 / actor.PageSize
+const (
+	// leastPages is the least that is worth a file. A sandbox costs about as much by itself.
+	leastPages = 32 << 20 / actor.PageSize
+	// retryAfter keeps one damaged page from having all the others read again at each wake. It is a judgement.
+	retryAfter = time.Minute
+)
 
 // Kin names the guests that may share one file.
 type Kin struct {
@@ -44,9 +49,10 @@ type Pool struct {
 
 // A family is the kin that have a sandbox on the node. Pool.mu guards it.
 type family struct {
-	members int
-	loaded  int   // loaded is the sum of its members'.
-	file    *file // file is nil unless somebody borrows it.
+	members  int
+	loaded   int       // loaded is the sum of its members'.
+	file     *file     // file is nil unless somebody borrows it.
+	failedAt time.Time // failedAt is when a file last could not be made.
 }
 
 // A file is one sealed file, which may still be in the making.
@@ -183,9 +189,9 @@ func (m *Member) borrowLocked() bool {
 func (m *Member) considerMaking(ctx context.Context, wanted []uint32) bool {
 	p := m.pool
 	p.mu.Lock()
-	isAlone := m.family.members == 1
+	mayMake := m.family.members > 1 && time.Since(m.family.failedAt) > retryAfter
 	p.mu.Unlock()
-	if isAlone || len(wanted) == 0 {
+	if !mayMake || len(wanted) == 0 {
 		return false
 	}
 	if m.inherited == nil {
@@ -230,7 +236,7 @@ func (m *Member) considerMaking(ctx context.Context, wanted []uint32) bool {
 	return m.borrowLocked()
 }
 
-// fill completes a file. After a failure, the family can begin another.
+// fill completes a file. After a failure, the family can begin another later.
 func (p *Pool) fill(ctx context.Context, of *family, f *file) {
 	defer close(f.done)
 	f.sealed, f.err = sealed.Make(f.inherited.End(), func(to io.WriterAt) error {
@@ -242,14 +248,12 @@ func (p *Pool) fill(ctx context.Context, of *family, f *file) {
 	if f.err == nil {
 		return
 	}
-	if ctx.Err() == nil {
-		p.Log.Info("could not load the memory that some guests have in common", "error", f.err)
-	}
 	p.bytes.Add(-f.bytes())
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if of.file == f {
-		of.file = nil
+	if of.file == f { // Otherwise its last borrower has called it off.
+		p.Log.Info("could not load the memory that some guests have in common", "error", f.err)
+		of.file, of.failedAt = nil, time.Now()
 	}
 }
 
