@@ -216,6 +216,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [serial-reads](serial-reads.md): reading an actor's files ahead, and shortening gVisor's restore.
 - [shared-files](shared-files.md): one cache of a template's files for each node, and reading folders ahead.
 - [remote-wakes](remote-wakes.md): what a wake waits for on a machine with none of its packs, our patch to SeaweedFS, reading around a fault, and two gaps in the memory bound.
+- [shared-memory](shared-memory.md): what an idle fork's RAM was, and one sealed file for the pages that forks have in common.
 - [sweeps](sweeps.md): loading all of a heavy guest's memory at once, when to do so, and why the disk is now the limit.
 - [file-sweeps](file-sweeps.md): reading an actor's files in bulk, once its misses have paid for that.
 - [far-sweeps](far-sweeps.md): sweeping through store servers and the disk cache, and why placement was left alone.

@@ -1,6 +1,6 @@
 # One cache of a template's files for each node
 
-2027-01-05. Status: in use, in `internal/sandbox/volume/templatemount` and patch 0111. A warm template's memory is not shared.
+2027-01-05. Status: in use, in `internal/sandbox/volume/templatemount` and patch 0111. A warm template's memory is [now shared too](shared-memory.md).
 
 Each actor's mount had a page cache of its own, which was mostly the template's programs and packages, and was cold at every wake from packs.
 Now a node mounts each template once, read-only, and the sentry (gVisor's kernel) reads and maps a file from there until the actor changes it.

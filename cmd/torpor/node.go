@@ -106,7 +106,7 @@ func nodeFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.Var((*size)(&cfg.Cache), "node-cache", "size of a node's disk cache")
 	flags.DurationVar(&cfg.CheckpointEvery, "checkpoint-every", 10*time.Second, "how long acknowledged work may go unsaved")
 	flags.BoolVar(&cfg.DirectReads, "direct-reads", true, "read the files of a store server on the same machine, rather than ask it")
-	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "cache a template's files once for all of a node's actors; see SECURITY.md")
+	flags.BoolVar(&cfg.ShareTemplates, "share-templates", true, "hold the files and memory that actors have in common once; see SECURITY.md")
 	// --deny-egress keeps guests from addresses of the cluster that are on no interface. It is empty because a node cannot find those
 	// itself. Set it on a machine behind NAT. It has no gain to measure. See journal/egress.md.
 	flags.StringSliceVar(&cfg.DenyEgress, "deny-egress", nil,

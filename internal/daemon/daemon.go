@@ -80,7 +80,7 @@ type Config struct {
 	ColdAfter time.Duration
 	// DirectReads lets the node read the files of a store server on its machine.
 	DirectReads bool
-	// ShareTemplates lets the node's actors share the host's cache of their template's files.
+	// ShareTemplates lets the node's actors share the host's cache of their template's files, and the memory that they began with.
 	ShareTemplates bool
 	// DenyEgress lists addresses and ranges that count as this machine's.
 	DenyEgress []string

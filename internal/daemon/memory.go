@@ -125,7 +125,9 @@ func (d *daemon) startMemoryBound() {
 		forGuests := min(max(d.Memory-own.Load(), min(d.Memory, minGuestMemory)), room)
 
 		// The memory that guests have in common counts once, and may take up to a third of their part.
-		d.runtime.Loans.SetLimit(forGuests / 3)
+		if d.ShareTemplates {
+			d.runtime.Loans.SetLimit(forGuests / 3)
+		}
 		forGuests = max(forGuests-d.runtime.Loans.Bytes(), forGuests/3)
 
 		// The templates' cached files are the guests' too, and may take up to half of their part.

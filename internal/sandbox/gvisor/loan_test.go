@@ -158,7 +158,7 @@ func TestAGuestHoldsAndSavesNoPageThatItOnlyReads(t *testing.T) {
 		b.memory.intercept(func(string) error { return errors.New("the store is away") })
 		b.do("write", 16384, 1, 3)
 		b.do("verify", 1)
-		if faults := b.Stats().Faults; faults > 4000 {
+		if faults := b.Stats().Faults; faults > 4000 { // The first 1,024 copy one page each.
 			t.Errorf("to write all over 16,384 pages took %d faults", faults)
 		}
 	})

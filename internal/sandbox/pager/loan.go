@@ -29,11 +29,12 @@ const (
 	// The lent pages of a working set are copied ahead if there are at most copiedAhead. They are likely to be written.
 	copiedAhead = 16 << 20 / pageSize
 
-	// An awake period's first loneCopies writes copy one page each, which keeps a light guest small. After that the window
-	// doubles with each widerEvery, so that a guest which writes all over has a few thousand faults, and not one for each page.
-	loneCopies = 1024
-	widerEvery = 128
-	widestCopy = 512
+	// A fault that copies one page takes about as long as copying pagesPerCopy in bulk. So an awake period's writes copy one page
+	// each, which keeps a light guest small, until they have cost as much as copying all the rest would. After that the
+	// window doubles with each widerEvery faults, up to widestCopy pages.
+	pagesPerCopy = 16
+	widerEvery   = 32
+	widestCopy   = 512
 )
 
 // A Lender finds loans for one guest.
@@ -227,7 +228,8 @@ func (p *Pager) copyLent(pages []uint32, count *atomic.Int64) (rest []uint32, er
 // Preconditions: p.mu is held.
 func (p *Pager) copyWindowLocked(page uint32, within span) span {
 	p.loan.copies++
-	doublings := min(max(p.loan.copies-loneCopies, 0)/widerEvery, bits.Len(widestCopy)-1)
+	lone := int(p.loan.pages.Load() / pagesPerCopy)
+	doublings := min(max(p.loan.copies-lone, 0)/widerEvery, bits.Len(widestCopy)-1)
 	width := uint32(1) << doublings
 	s := span{page &^ (width - 1), page&^(width-1) + width}
 

@@ -189,7 +189,7 @@ func (m *Member) borrowLocked() bool {
 func (m *Member) considerMaking(ctx context.Context, wanted []uint32) bool {
 	p := m.pool
 	p.mu.Lock()
-	mayMake := m.family.members > 1 && time.Since(m.family.failedAt) > retryAfter
+	mayMake := p.limit.Load() > 0 && m.family.members > 1 && time.Since(m.family.failedAt) > retryAfter
 	p.mu.Unlock()
 	if !mayMake || len(wanted) == 0 {
 		return false
