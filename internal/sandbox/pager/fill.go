@@ -129,13 +129,18 @@ func (p *Pager) noteMiss(page uint32, count int) {
 	}
 }
 
-// stream loads those of the sorted pages that are absent, and that no other load has in flight.
+// stream is streamUnlent, after a loan has been considered if the pages are many.
 func (p *Pager) stream(ctx context.Context, pages []uint32) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
 	if len(pages) >= askPages {
 		p.considerLoan(ctx, pages)
+	}
+	return p.streamUnlent(ctx, pages)
+}
+
+// streamUnlent loads those of the sorted pages that are absent and not lent, and that no other load has in flight.
+func (p *Pager) streamUnlent(ctx context.Context, pages []uint32) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
 	_, pages = p.lentOf(pages)
 	pages = p.mark(pages, func(b *block) *uint64 { return &b.streaming })

@@ -45,7 +45,7 @@ func (p *Pager) considerOwnSweep(faults int) {
 			}
 			defer release()
 		}
-		_ = p.stream(ctx, pages)
+		_ = p.streamUnlent(ctx, pages)
 	})
 }
 

@@ -50,6 +50,7 @@ type Pool struct {
 // A family is the kin that have a sandbox on the node. Pool.mu guards it.
 type family struct {
 	members  int
+	pages    int       // pages is the size of the file that was last considered. To find one's size takes milliseconds.
 	loaded   int       // loaded is the sum of its members'.
 	file     *file     // file is nil unless somebody borrows it.
 	failedAt time.Time // failedAt is when a file last could not be made.
@@ -189,7 +190,8 @@ func (m *Member) borrowLocked() bool {
 func (m *Member) considerMaking(ctx context.Context, wanted []uint32) bool {
 	p := m.pool
 	p.mu.Lock()
-	mayMake := p.limit.Load() > 0 && m.family.members > 1 && time.Since(m.family.failedAt) > retryAfter
+	mayFit := p.bytes.Load()+int64(max(m.family.pages, leastPages))*actor.PageSize <= p.limit.Load()
+	mayMake := mayFit && m.family.members > 1 && time.Since(m.family.failedAt) > retryAfter
 	p.mu.Unlock()
 	if !mayMake || len(wanted) == 0 {
 		return false
@@ -208,6 +210,7 @@ func (m *Member) considerMaking(ctx context.Context, wanted []uint32) bool {
 	}
 	needed := m.inherited.Pages().Among(wanted)
 	p.mu.Lock()
+	m.family.pages = f.pages
 	m.loaded += needed
 	m.family.loaded += needed
 	isWorthIt := 2*m.family.loaded >= f.pages
