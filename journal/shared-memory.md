@@ -114,6 +114,7 @@ With 200 forks, the new build answered only about three quarters within a minute
 
 - **That a guest would find its loan once all its mappings had been dropped.** A fault that had begun before could still map 64 pmas from the guest's own file, and those were then copied at every touch.
   No byte was wrong. We saw it only because a planted bug was missed: in that run the test's heap was not borrowed at all. The test now checks that first.
+- That `readv` from a pipe tests the sentry's write to several buffers. A pipe fills them one at a time, as another missed bug showed. The test now reads a file.
 - **That widening early is cheap.** A wide window is copied while the guest waits, so 4,000 writes copied all 256 MiB.
 - That a page which an actor has written is never inherited. If it is changed back, its patch goes, and it is the ancestor's page again.
 

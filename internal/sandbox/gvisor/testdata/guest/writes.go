@@ -71,9 +71,12 @@ var waysToWrite = map[string]func(pg int){
 	"read": func(pg int) {
 		throughPipe(nextBytes(pg), func(fd int) (int, error) { return unix.Read(fd, pageOf(pg)) })
 	},
+	// A pipe would fill the buffers one at a time, and a file fills them all at once.
 	"readv": func(pg int) {
-		parts := [][]byte{pageOf(pg)[:100], pageOf(pg)[100:]}
-		throughPipe(nextBytes(pg), func(fd int) (int, error) { return unix.Readv(fd, parts) })
+		fd := must(unix.MemfdCreate("source", unix.MFD_CLOEXEC))
+		defer unix.Close(fd)
+		must(unix.Write(fd, nextBytes(pg)))
+		must(unix.Preadv(fd, [][]byte{pageOf(pg)[:100], pageOf(pg)[100:]}, 0))
 	},
 	"zero": func(pg int) {
 		zero := must(os.Open("/dev/zero"))
