@@ -39,12 +39,15 @@ Both tests ran on three cores of a busy machine. The first has 12 restarts of a 
 
 | load | result |
 |---|---|
-| `torpor verify`, through two lone routers (1 run) | No promise was broken, and no call lacked its answer. Outside the kills, 1,366 plain calls had a p50 of 57 ms and a p99 of 1.85 s, and the slowest took 8.7 s. During them it took 8.9 s. |
-| E2B's SDK, through one (2 runs) | All long commands kept every line through six restarts and a replacement. Of 335 and 113 commands of 500 ms, the slowest took 4.9 and 2.2 s. |
+| `torpor verify`, through two lone routers (2 runs) | No promise was broken, and no call lacked its answer. Outside the kills, 1,366 and 1,635 plain calls had a p50 of 57 and 31 ms and a p99 of 1.85 and 0.96 s, and the slowest took 8.7 and 7.2 s. During them it took 8.9 and 8.8 s. |
+| E2B's SDK, through one (3 runs) | All long commands kept every line through six restarts and a replacement. Of 335, 113 and 121 commands of 500 ms, the slowest took 4.9, 2.2 and 0.9 s. The first run then failed at the switch: see below. |
 
-I read every refusal of a plain call in the first. All were the load's own: waits of under a second, deleted actors, and ids that were used again.
+I read every refusal of a plain call in the first run of `verify`. All were the load's own: waits of under a second, deleted actors, and ids that were used again.
 The slowest times are those of [the rolls through nodes' routers](rolling-upgrades.md#the-rolls), where such calls waited behind moves.
-After each kill, the first actor answered in 0.64 and 0.65 s.
+After each kill, the first actor answered in 0.57 to 0.65 s.
+
+By hand, older tests were also pointed at lone routers. The SDK's tests without faults passed, and so did 41 of 42 tests of tokens, quotas, revisions, TLS and builds.
+The other one, and the SDK's tests with faults, stop a node in order to stop its router.
 
 ## Wrong guesses
 
@@ -55,4 +58,4 @@ After each kill, the first actor answered in 0.64 and 0.65 s.
 
 ## Not done
 
-The dashboard lacks a lone router's refusals, and nothing misses one that has died.
+The dashboard lacks a lone router's refusals, and nothing misses one that has died. The unit passes `systemd-analyze`, but its reload has not been run under systemd.
