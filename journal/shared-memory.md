@@ -61,7 +61,7 @@ A file costs all its RAM, whatever is used. The actors of `bench packed` have a 
 So a file is made once two or more guests of one origin and owner have between them loaded, or are about to load, half of it. It then at worst triples what they hold.
 `bench packed` made none. Its one run with each build had too unlike a traffic to compare the times.
 
-The file is filled and then sealed, which took about a second for 555 MiB. Meanwhile its guests make no guesses about those pages, and fault for what they touch.
+The file is filled by one sweep, and then sealed. Meanwhile its guests make no guesses about those pages, and fault for what they touch.
 To fill it lazily would save RAM, but it could then not be sealed against writes, and a read of a hole would show zeros.
 
 ## How much a write copies
@@ -94,7 +94,7 @@ These are runs of `bench forks --forks 10`. Its figure for an idle fork has abou
 | the rule for writes above | **80** | **37** | **139** | **1,064** |
 
 The node also holds 555 MiB once. So two forks gain nothing, ten take 1,350 MiB in place of 4,780, and the gain is whole only for many.
-Most of the 37 MiB were loaded before the file existed.
+Most of the 37 MiB were probably loaded before the file existed, as counts from an earlier run showed.
 
 ## A burst
 
@@ -106,7 +106,7 @@ Most of the 37 MiB were loaded before the file existed.
 | new | 17.6 | 25.3 | 928 | 1.2 | 29 |
 
 The four cores were full in both. An `echo` takes 160 to 180 ms of processor time, and the rest is the forks' own timers and their saves, which compete with the later wakes.
-With 200 forks, the new build answered only about three quarters within a minute on these cores.
+With 200 forks, the new build had answered 139 after 56 s, and some got no answer within their minute. **So the target of 200 in 15 s is not shown.** It has not been run on more cores, where it needs about 13 by this arithmetic.
 
 **100 new sandboxes of `base` gain nothing,** since that has too little memory to share. We did not work on their p99 of 1.2 s.
 
