@@ -59,6 +59,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [agent](agent.md): the server inside an actor, and how a command's streams outlast a move.
 - [base](base.md): when the ready-made template is built, what a first command costs, and how tools compare with the host.
 - [awake](awake.md): why `git status`, `rg` and `gcc` were slow in an actor that is awake, and the patches that speed them up.
+- [flat-tools](flat-tools.md): things that lost: sharing less between a tool's threads, a sentry built with a profile, and keeping `stat`'s answers through a sleep.
 - [direct-handoff](direct-handoff.md): handing a system call over on one processor, cheaper starts and opens, and leaving waiting processes out of a wake.
 - [e2b](e2b.md): serving E2B's SDK, which sends no request ids, and when an E2B sandbox may sleep.
 - [idle-sandboxes](idle-sandboxes.md): what an idle Claude Code and Codex do, and how rarer saves and batched timers cut their cost.

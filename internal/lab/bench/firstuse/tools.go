@@ -63,6 +63,8 @@ func tools(files int) []tool {
 		{"300 process starts", ":", "for i in {1..300}; do /bin/true && echo; done", lines, "300", 3},
 		{"node -e 0", ":", "node -e 0", lines, "0", 15},
 		{"cp -r", "cd $(mktemp -d)", "cp -r ../repo/d0 .", "find . -type f | wc -l", fmt.Sprint(min(files, 1500)), 5},
+		{"git clone", "rm -rf clone", "git clone -q repo clone", "find clone -name '*.c' | wc -l", fmt.Sprint(files), 3},
+		{"du", "cd repo", "du -a d*", "grep -c '[.]c$' /tmp/printed", fmt.Sprint(files), 7},
 		{
 			"python compileall", "cd $(mktemp -d); mkdir src; cp /usr/lib/python3*/asyncio/*.py src", "python3 -m compileall -q src",
 			"echo $(($(ls src/*.py | wc -l) - $(ls src/__pycache__ | wc -l)))", "0", 5,
