@@ -4,7 +4,7 @@
 
 We traced wakes of 400 MiB on a quiet machine. A sweep kept too few reads in flight, and a fault spent much of its time growing a stack and reading its neighbours' bytes.
 With those mended, the p50 of `full` fell from 206 to 180 ms, that of `--scatter` from 305 to 263, and that of `--node` with no collection from 425 to 378.
-**A wake with a collection did not gain, and may have lost.**
+**On a busier host, `--node` gained as much, `--scatter` won one pair and lost one, and `full` did not gain.** A wake with a collection gained nothing on either.
 
     journal/heavy-tails/traced.py /tmp/new    # and the same in the old checkout
     sudo journal/heavy-tails/trace.sh /tmp/new 3 full --short --actors 3 --scatter --twin=false --wakes 60
@@ -26,7 +26,20 @@ Three actors had 400 MiB and 2,000 files each. The builds ran in turn, and every
 | first wakes: runs | 3 | 398, 436 | 353, 392 | | | |
 | first wakes: `--scatter` | 3 | 376, 393 | 362, 370 | | | |
 
-**Most of the distance to the targets was the ruler's.** The old build is far quicker here than in [its last figures](figures-of-format-10.md), which had six actors, other benchmarks on the disk, and perhaps another host.
+These later pairs had the final code, which decodes on 16 processors at most, and no twin. Their host stole time, as the last column says.
+
+| guest | wakes | old | new | CPU of a cycle | pause, p50 | stolen, % |
+|---|---|---|---|---|---|---|
+| runs | 36 | 222, 244 | 224, 251 | 550, 574 | 70, 74 | 0, 0 |
+| `--scatter` | 36 | 299, 410 | **352, 602** | 1,511, 1,860 | 136, 202 | 0, 4.1 |
+| `--scatter` | 36 | 363, 467 | 315, 361 | 1,707, 1,779 | 165, 201 | 1.4, 1.4 |
+| `--node`, all | 50 | 614, 2,132 | 512, 1,529 | 2,943, 2,997 | 323, 341 | 2.4, 3.9 |
+| `--node`, all | 50 | 571, 1,567 | 453, 1,270 | 2,906, 2,901 | 318, 323 | 1.2, 0.5 |
+| `--node`, all | 50 | 594, 1,600 | 484, **1,749** | 2,844, 2,852 | 296, 317 | 0.5, 0.1 |
+
+In the last pair, a wake with a collection had a p50 of 858 and 840. A pause is slower in each of these pairs, perhaps since the next actor's deeper sweep overlaps it.
+
+**The host decides more than these changes do.** The old build is also far quicker in the first table than in [its last figures](figures-of-format-10.md), which had six actors and other benchmarks on the disk.
 Our two runs of a workspace were cut short by our own time limit, so they compare nothing.
 
 ## Where the time goes
@@ -94,7 +107,7 @@ A timeout would also have ended the sweeps of a machine that is only slow.
 
 ## What stands in the way
 
-- **A collection after a wake takes about twice its twin's time,** after the sweep has ended and the guest is no longer watched. We do not know why.
-  Both runs with more buffers had the higher p50 there, in a dozen wakes each. Such a wake overlaps the next actor's sweep.
+- **A collection after a wake can take twice its twin's time,** after the sweep has ended and the guest is no longer watched. We do not know why.
+  Both runs that decoded on up to 31 processors had the higher p50 there, in a dozen wakes each. Such a wake overlaps the next actor's sweep, so the bound is 16 again.
 - A real heap's faults take 0.6 ms each, and its sweep is short on many processors. So the rule begins that sweep about twice as late as it should.
 - Far sweeps are [as they were](far-sweeps.md), but a link must now carry 2 Gbit/s for them, where 1 did. At 1 Gbit/s they had gained nothing.
