@@ -1,6 +1,6 @@
 # Thrash: a worker should compute, and not wait for pages
 
-2027-01-10. Status: in use. The table of passes that it changes has not been replaced.
+2027-01-10. Status: in use. [A later entry](grants.md) has the line and the queue for RAM.
 
 A wake held its worker for 110 to 140 ms of restore and faults, so `thrash` was saturated at about 80% of its load. Slices then made equal requests all end late.
 A wake from packs now loads before it has a worker, RAM is reserved by what such a wake uses, and four smaller rules stop work that gained nothing.

@@ -109,6 +109,9 @@ func (a *localActor) whyNoWorkerLocked() string {
 	if t := a.node.tenantOf(a.id); a.node.table.LacksPermits(t.Name) {
 		return fmt.Sprintf("tenant %q was using its whole quota of %d workers", t.Name, t.Quotas.Workers)
 	}
+	if a.node.table.TurnsAway(a.uid) {
+		return a.node.explainLocked(detailFull)
+	}
 	return a.node.explainLocked(detailNoWorker)
 }
 

@@ -89,6 +89,7 @@ func (a *localActor) cutLocally() {
 		return err
 	})
 	if err != nil {
+		a.inc.loweringFailedAt = time.Now()
 		a.saveFailed(err)
 		return
 	}

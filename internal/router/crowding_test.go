@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // Each guest computes for ever, in a request or under a hold, and the node has room for one of them.
@@ -205,19 +205,67 @@ type unlowerable struct{ node.Instance }
 func (g unlowerable) Footprint(schedule.Rung) int64 { return g.Instance.Footprint(schedule.Frozen) }
 func (g unlowerable) Resident() int64               { return g.Footprint(schedule.Frozen) }
 
-func TestSandboxesUnderHoldsKeepNoWakeOut(t *testing.T) {
-	g := newRig(t, 1, 2, func(c *node.Config) {
+// A held actor is never put to sleep, and a node keeps its bound. So the wake must go to another node, or be refused.
+func TestAWakeThatSandboxesUnderHoldsKeepOutGoesElsewhereOrIsRefused(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 2, 2, func(c *node.Config) {
 		c.Memory = 200 << 20
 		c.Runtime = altered{c.Runtime, func(in node.Instance) (node.Instance, error) { return unlowerable{in}, nil }}
 	})
 	g.runtime.Bytes = 130 << 20
-	g.want(g.do(0, call(g.create("holder"), "1", "/hold")), "1")
-	time.Sleep(aWhile)
-	req := call(g.create("other"), "1", "/")
-	req.Wait = 15 * time.Second
-	res := g.do(0, req)
-	knownbug.Expect(t, "NEW-21", res.err)
-	if res.err == nil {
-		g.want(res, "1")
+	g.runtime.Serve = func(_ *nodetest.Instance, w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(peer.HeaderKeepAwake, "1h")
 	}
+	holders := []actor.ID{g.create("first"), g.create("second")}
+	for _, id := range holders {
+		g.want(g.do(0, call(id, "1", "/")), "")
+	}
+	other := g.create("other")
+	g.await(func() bool {
+		req := call(other, "1", "/")
+		req.Wait = 3 * time.Second
+		res := g.do(0, req)
+		g.wantError(res, actor.NotDelivered)
+		return strings.Contains(res.err.Error(), "fill the node")
+	})
+	for _, id := range holders {
+		if rec := g.record(id); !rec.Held() || rec.Fence != 1 {
+			t.Errorf("%s has been put to sleep under its hold", id)
+		}
+	}
+	g.want(g.do(0, pause(holders[1])), "")
+	g.want(g.do(0, call(other, "1", "/")), "")
+}
+
+// The caller's save has failed, and cannot be tried again before its response. That waits for the callee, which needs its RAM.
+func TestACallerThatCannotBeSavedMakesRoomForItsCallee(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, 1, 2, func(c *node.Config) {
+		c.Memory = 200 << 20
+		c.CheckpointEvery = time.Hour
+	})
+	g.runtime.Bytes = 130 << 20
+	g.runtime.Full.Store(true)
+	var calling, answered atomic.Bool
+	g.runtime.Serve = func(self *nodetest.Instance, _ http.ResponseWriter, r *http.Request) {
+		for ; r.URL.Path == "/call" && !answered.Load() && t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			self.AwaitWorker()
+			calling.Store(true)
+		}
+	}
+	caller, callee := g.create("caller"), g.create("callee")
+	g.want(g.do(0, call(caller, "1", "/")), "")
+	g.await(func() bool {
+		req := pause(caller)
+		req.Wait = time.Second
+		return g.do(0, req).err != nil && g.runtime.FailedSaves.Load() > 0
+	})
+	outer := g.start(0, call(caller, "2", "/call"))
+	g.await(calling.Load)
+	inner := call(callee, "1", "/")
+	inner.Wait = 2 * time.Minute
+	g.want(g.do(0, inner), "")
+	answered.Store(true)
+	g.runtime.Full.Store(false)
+	g.want(<-outer, "", peer.HeaderRollbacks, "0")
 }

@@ -1,6 +1,6 @@
 # KB-27. Commands and turns stand still while actors take turns in RAM
 
-This bug is fixed for E2B commands that a client follows, and is otherwise open. It is also KD-25, KD-47, KE-63 and KE-64, and is what [DR-3](DR-3.md) has left.
+It is also KD-25, KD-47, KE-63 and KE-64, and is what [DR-3](DR-3.md) has left.
 
 ## How it showed
 
@@ -28,17 +28,18 @@ Four commands each kept 230 MiB and printed for 10 s, on a node of 1 GiB. Each r
 
 The second rule keeps a wake out for longer than the default wait, which breaks promise 160. `make check-promises` has not been run with the fix.
 
-### What is open
+### A cap on the work in progress
 
 We gave the turn to an actor that had waited 5 s to come back, ahead of any wake. No command then stood still for 10 s.
 But a wake waited for 45 s, and `TestEveryActorGetsItsTurnInRAM` failed with its first seed. That trades promise 111 for promise 275, so we undid it.
 
-When busy actors need more RAM than their node has, one of the two must wait. A real fix would move busy actors to nodes that have room.
+When busy actors need more RAM than their node has, one of the two must wait. So a node now takes on work only up to twice its RAM, and [sends further wakes elsewhere](../grants.md). Promises 160 and 275 have changed so.
+Actors that have an outbound call open do not count, so a crowd of those can still wait long for its turns.
 
 ## Test
 
     go test ./internal/policy/lifecycle -run TestACommandThatAClientFollowsSleepsOnlyAsALastResort
-    KNOWN_BUGS=fail go test ./internal/policy/schedule -run TestWorkInProgressDoesNotStandStillForLong
+    go test ./internal/policy/schedule -run TestWorkInProgressDoesNotStandStillForLong
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# KB-28. A caller whose save has failed keeps its parked callee out of RAM (open)
+# KB-28. A caller whose save has failed keeps its parked callee out of RAM
 
 ## How it showed
 
@@ -11,12 +11,16 @@ A guest whose save has failed cannot leave RAM, and is not saved again until its
 
 ## Fix
 
-None was built. The caller would have to be saved again in the middle of its request, and so the rules for cuts would change. We judged that too risky to land without runs under faults.
+A guest that cannot be saved before its response now steps aside all the same, with a local cut, as any guest in a request does. The rules for saves have not changed.
+If that cut fails too, the guest stays in RAM for 30 s, as after a failed lowering.
 
 ## Test
 
-    go test ./internal/policy/schedule -run TestACallerWhoseSaveHasFailedKeepsNoCalleeOut -v
+    go test ./internal/router -run TestACallerThatCannotBeSavedMakesRoomForItsCallee
+    go test ./internal/policy/... -run TestACallerWhoseSaveHasFailed
+
+The scheduler's test gave the caller a state that a node does not report in such a request. It now has the one that a node reports, so the first test above is the one that shows the fix.
 
 ## Cost
 
-None.
+Such a guest's unsaved pages spill to the node's disk.

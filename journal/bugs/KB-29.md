@@ -1,4 +1,4 @@
-# KB-29. A hung save of a grown actor stops its node's other waiting actors (open)
+# KB-29. A hung save of a grown actor stops its node's other waiting actors
 
 ## How it showed
 
@@ -10,13 +10,13 @@ While a node is far over its bound, no waiting actor goes on until the grown one
 
 ## Fix
 
-None was built. A time limit on that rule would let the node pass its bound on any slow disk, which is how [NEW-100](NEW-100.md) came about, and in KNO-4 that killed a bystander.
-A safe mend must let an actor run while it cannot grow. We judged that too risky to land without runs under load.
+That wait is now a pause of 5 s, which doubles with each further actor that grows. An actor that has run since the first pause, and has not grown, is not paused again.
+Meanwhile guests are measured every 10 ms in place of 200. Past the machine's own room the pause does not end, so [KNO-4](KNO-4.md) stays fixed. [The entry on grants](../grants.md) has the options.
 
 ## Test
 
-    go test ./internal/policy/schedule -run TestAHungSaveOfAGrownActorHoldsUpNoOther -v
+    go test ./internal/policy/schedule -run 'TestAHungSaveOfAGrownActorHoldsUpNoOther|TestEachFurtherActorThatGrowsDoublesThePause'
 
 ## Cost
 
-None.
+While saves hang, each actor that runs can pass its grant by 8 MiB and by what it takes between two measurements.

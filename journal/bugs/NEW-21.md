@@ -10,7 +10,8 @@ A lowered actor still holds its sandbox, which is tens of MiB. Only a sleep free
 
 ## Fix
 
-This is open. We found that no scheduler can close it, since three promises meet here: a held actor is never put to sleep, the node keeps its bound, and every wake is served.
+This is now [a stated limit](../../docs/waiting.md#a-full-node), and the refusal names its cause and the cure. The wake is served no more often than before.
+We found that no scheduler can close it, since three promises meet here: a held actor is never put to sleep, the node keeps its bound, and every wake is served.
 Each held actor keeps a sandbox of at least 11 MiB, even when it has been parked without an image. So enough of them fill any bound, and the next wake must break one of the three.
 
 - To let one wake pass the bound would satisfy the test below, and nothing more. That actor can take a hold too, and the next wake then finds the same node. To let them all in ends with the node killed.
@@ -30,8 +31,10 @@ With an open stream in place of the hold, the wake was still refused after 15 s.
 
 ## Test
 
-    KNOWN_BUGS=fail go test ./internal/router -run TestSandboxesUnderHoldsKeepNoWakeOut
+    go test ./internal/router -run TestAWakeThatSandboxesUnderHoldsKeepOutGoesElsewhereOrIsRefused
+
+That replaces `TestSandboxesUnderHoldsKeepNoWakeOut`, which demanded that the wake be served on the full node.
 
 ## Cost
 
-None, since nothing has changed.
+None.

@@ -46,7 +46,12 @@ func (t *Turns) StepAside(move schedule.Move, now time.Time) {
 
 // mayStepAside reports whether the guest could be stopped and lowered, whatever it is doing.
 func (f *Facts) mayStepAside() bool {
-	if !f.Awake() || !f.Busy() || f.Forking || f.Inc.SaveFailed || f.Inc.LoweringFailed {
+	if !f.Awake() || !f.Busy() || f.Forking || f.Inc.LoweringFailed {
+		return false
+	}
+	// A failed save is tried again each second, which would end any lowering. But no try comes before the response of a request,
+	// and that may depend on another guest that needs this RAM. A local cut then does in place of the save.
+	if f.Inc.SaveFailed && (!f.Inc.AwaitingResponse || f.Inc.MaySplit) {
 		return false
 	}
 	// A drain or a stop waits for each response to begin. This guest's may depend on another guest that needs its RAM.

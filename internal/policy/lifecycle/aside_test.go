@@ -122,3 +122,38 @@ func TestAGuestThatCannotBeSavedIsStoppedOnlyIfASaveCanFollow(t *testing.T) {
 		t.Error("a guest may be stopped before its response, which its next save waits for")
 	}
 }
+
+func TestACallerWhoseSaveHasFailedStepsAside(t *testing.T) {
+	f := setAside()
+	f.Inc.SaveFailed = true
+	if f.State().MayStepAside {
+		t.Error("a guest may step aside while its save is tried again and again")
+	}
+	f.Inc.AwaitingResponse = true
+	f.Turns.StepAside(schedule.Park, f.Now)
+	if !f.State().MayStepAside || !slices.Contains(allDue(f), CutLocally) {
+		t.Errorf("a guest in a request has the state %+v, and the actions %v", f.State(), allDue(f))
+	}
+}
+
+// Only the request in progress, or the upload of the last cut, comes before a save that is due. The scheduler has no say.
+func TestADueSaveWaitsForNoWorkerAndNoRAM(t *testing.T) {
+	for name, change := range map[string]func(*Facts){
+		"waits for a worker": func(*Facts) {},
+		"waits for RAM":      func(f *Facts) { f.Turn.Withheld = true },
+		"is being lowered": func(f *Facts) {
+			f.Turns.StepAside(schedule.Park, f.Now)
+			f.Moving = true
+		},
+		"is asleep in a storm": func(f *Facts) { f.Frozen, f.Strained = true, true },
+	} {
+		f := setAside()
+		f.Turns.NoteStop(f.Now, true)
+		f.Turns.RunnableAt = f.Now
+		f.Inc.DueAt = f.Now
+		change(&f)
+		if due := allDue(f); !slices.Contains(due, Cut) {
+			t.Errorf("a guest that %s has the actions %v", name, due)
+		}
+	}
+}

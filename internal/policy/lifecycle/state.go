@@ -29,6 +29,7 @@ func (f *Facts) State() schedule.State {
 	s.MaySleep = f.maySleepBetweenCalls() || s.Followed
 	if inc := f.Inc; inc != nil {
 		s.Answering = inc.AwaitingResponse || inc.Working > 0
+		s.Calling = f.Calls.InUse > 0
 		s.Pinned = inc.SaveFailed
 		s.Saving = f.Frozen && !inc.Resting || f.Stopped() && f.Settling.Begun() || f.requestWaitsForUpload()
 	}
@@ -37,6 +38,7 @@ func (f *Facts) State() schedule.State {
 		s.Passing = f.Head.WorkerWait == placement.ShortWorkerWait
 		s.MayMove = !f.Awake() && f.Head.WorkerWait > 0 && f.workerWait() <= Slice
 		s.Returning = f.Head.Return
+		s.Deadline = later(f.Head.Deadline, f.Head.LastDeadline).Add(WakeGrace)
 	}
 	if s.Returning {
 		s.Since = s.Since.Add(returnDemotion)

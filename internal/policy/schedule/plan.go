@@ -21,6 +21,7 @@ type tally[K comparable] struct {
 	// background has the awake actors that would sleep if their RAM were needed.
 	background []*entry[K]
 	crowd[K]
+	claim[K]
 	overrun[K]
 	stage[K]
 	storm
@@ -66,59 +67,19 @@ func (e *entry[K]) ready() bool { return e.inRAM() && e.Rung == Frozen && (!e.Im
 func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 
 // Plan decides afresh, and returns the actors that have a new order, move or turn.
-//
-// It gives out turns on the link, then workers, then RAM for fills. It then frees RAM by lowering
-// or closing sleeping guests. If workers or RAM are still short, it tells idle actors to yield.
-// If that frees too few workers, it ends the turns of busy actors. If it frees too little RAM, it has them lowered.
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
-	// The entries remain nearly in order from one plan to the next, so this is cheap however many wait.
-	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	c := t.count(now)
-	t.largest = c.largest
-	t.findGrown(&c, now)
-	t.countTenants(&c)
-	t.countStorm(&c, now)
-	t.putActiveFirst(&c)
-	t.interleaveTenants(&c)
-	t.admitBytes(&c, now)
-	t.mergeLines(&c, now)
-	t.putActiveFirst(&c)
-	t.interleaveTenants(&c)
-	t.holdBackUnpermitted(&c)
-	t.admitRestores(&c)
-	t.followBacklog(&c, now)
-	t.chooseClaimant(&c, now)
+	t.checkGrants(&c, now)
+	t.formLine(&c, now)
+	t.chooseHead(&c, now)
 	unserved, wanted := t.admit(&c, now)
-	t.seatLoaders(&c, now)
 
 	d := demand{wakes: wanted}
 	t.admitFills(&c, &d, unserved, now)
 	excess, spared := t.makeRoom(&c, d, now)
-	t.workerFree = c.running < t.workers
-	t.oversubscribed = len(c.busy)+c.stopped > t.workers
-	t.endTurns(&c, len(c.idle))
-	toYield := unserved + len(c.loaders)
-	if toYield > 0 || excess > 0 {
-		t.rank(c.idle, func(e *entry[K]) float64 {
-			if e.Computing {
-				return 0
-			}
-			return t.policy.Next(e.key, now).Seconds()
-		})
-		for _, e := range c.idle {
-			if toYield > 0 || excess > 0 {
-				e.order = Yield
-				toYield--
-				unserved--
-				excess -= e.Bytes
-			}
-		}
-	}
-	t.keepQuotas(&c)
-	excess = t.askToGiveWay(&c, excess)
-	t.stopGrown(&c, now)
-	t.makeWay(&c, now)
-	t.lowerQuiet(&c, excess-(t.fullMark()-t.closeMark()))
+	unserved, excess = t.reclaimWorkers(&c, unserved, excess, now)
+	excess = t.reclaimRAM(&c, excess, now)
+
 	t.starved = unserved > 0
 	t.unserved = unserved
 	t.awaitsRAM = unserved > c.contenders
@@ -138,13 +99,67 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	return changed
 }
 
+// formLine puts the waiters in order, and takes out those that first need the link, a permit or a turn to be restored.
+func (t *Table[K]) formLine(c *tally[K], now time.Time) {
+	t.countTenants(c)
+	t.countStorm(c, now)
+	t.followWork(c, now)
+	t.lineUp(c, now)
+	if t.delay > slowLink {
+		t.admitBytes(c, now)
+		t.lineUp(c, now) // Another wake may now be the first.
+	}
+	t.holdBackUnpermitted(c)
+	t.admitRestores(c)
+}
+
+// reclaimWorkers tells idle actors to yield, for the waiters that have no worker and for so many bytes of RAM.
+// If that frees too few workers, it ends the turns of busy actors. It returns what is left of both needs.
+func (t *Table[K]) reclaimWorkers(c *tally[K], unserved int, excess int64, now time.Time) (int, int64) {
+	t.workerFree = c.running < t.workers
+	t.oversubscribed = len(c.busy)+c.stopped > t.workers
+	t.endTurns(c, len(c.idle))
+	toYield := unserved + len(c.loaders)
+	if toYield > 0 || excess > 0 {
+		t.rank(c.idle, func(e *entry[K]) float64 {
+			if e.Computing {
+				return 0
+			}
+			return t.policy.Next(e.key, now).Seconds()
+		})
+		for _, e := range c.idle {
+			if toYield > 0 || excess > 0 {
+				e.order = Yield
+				toYield--
+				unserved--
+				excess -= e.Bytes
+			}
+		}
+	}
+	t.keepQuotas(c)
+	return unserved, excess
+}
+
+// reclaimRAM takes RAM from awake actors, once the sleeping and idle ones have given theirs. It returns what is left of excess.
+func (t *Table[K]) reclaimRAM(c *tally[K], excess int64, now time.Time) int64 {
+	excess = t.askToGiveWay(c, excess)
+	t.enforceGrants(c, now)
+	t.makeWay(c, now)
+	t.lowerQuiet(c, excess-(t.fullMark()-t.closeMark()))
+	return excess
+}
+
 // count makes the tally. It also takes back every order but Run, Load and Fetch.
 func (t *Table[K]) count(now time.Time) (c tally[K]) {
+	// The entries remain nearly in order from one plan to the next, so this is cheap however many wait.
+	slices.SortStableFunc(t.entries, func(a, b *entry[K]) int { return a.Since.Compare(b.Since) })
 	for _, e := range t.entries {
+		t.timeSteps(e, now)
 		c.used += e.Bytes
 		c.countLadder(e)
 		c.countPinned(e)
 		e.turn = Turn{}
+		e.passedOver = false
 		switch {
 		case e.Cold && e.order == Fetch:
 			c.fetching++
@@ -167,7 +182,22 @@ func (t *Table[K]) count(now time.Time) (c tally[K]) {
 			}
 		}
 	}
+	t.largest = c.largest
 	return c
+}
+
+// timeSteps notes how long an actor's restore or its stepping aside took, once that has ended.
+func (t *Table[K]) timeSteps(e *entry[K], now time.Time) {
+	if e.restoring && (e.Answering || e.Idle || !e.Wants) {
+		e.restoring = false
+		if e.inRAM() {
+			t.restores.observe(now.Sub(e.woken), now)
+		}
+	}
+	if !e.asideAt.IsZero() && e.SteppedAside && e.Rung == Parked {
+		e.loweringTook = now.Sub(e.asideAt)
+		e.asideAt = time.Time{}
+	}
 }
 
 // countRunning adds an actor that has a worker to the tally.
@@ -226,9 +256,6 @@ func (c *tally[K]) countStopped(e *entry[K], now time.Time) {
 // admitBytes is for when the link is slow. Cold wakes then take turns to fetch, a few at a time,
 // and get at most half of the workers. Those that it holds back are as if they did not wait for one at all.
 func (t *Table[K]) admitBytes(c *tally[K], now time.Time) {
-	if t.delay <= slowLink {
-		return
-	}
 	ahead := c.running - len(c.idle) + len(c.loaders) // These are in the line for workers, or have one.
 	ready := 0                                        // These have their working sets, and are held back.
 	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) (heldBack bool) {
@@ -266,9 +293,10 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 		switch {
 		case e.order == Displace:
 		case t.isPassedOver(c, e):
+			e.passedOver = true
 		case t.awaitsOthersSave(c, e):
 			e.turn.Withheld = true
-		case t.lacksRAM(c, i, lacking > 0, now):
+		case t.lacksRAM(c, i, lacking > 0):
 			e.turn.Withheld = e.Awake
 			if c.running+c.blocked < t.workers {
 				c.blocked++
@@ -276,7 +304,7 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 				c.overdue = c.overdue || now.Sub(e.blockedAt) > longWait
 			}
 			overdue := now.Sub(e.Since) > longWait
-			if lacking < c.blocked+max(t.stageRoom(c, e), 0) || overdue && 2*lacking < t.workers || e == c.claimant && e.Awake {
+			if lacking < c.blocked+max(t.stageRoom(c, e), 0) || overdue && 2*lacking < t.workers || e == c.head && e.Awake {
 				lacking++
 				wanted += e.growth()
 				if overdue {
@@ -297,7 +325,8 @@ func (t *Table[K]) admit(c *tally[K], now time.Time) (unserved int, wanted int64
 		}
 		unserved++
 	}
-	t.displaceForClaimant(c, now)
+	t.displaceForHead(c, now)
+	t.seatLoaders(c, now)
 	if unserved == 0 {
 		t.grants = t.grants[:0]
 	}
@@ -327,14 +356,6 @@ func (c *tally[K]) countContender(e *entry[K]) {
 	}
 }
 
-// isPassedOver reports whether a wake may have long to wait for room, so that smaller ones go past it.
-func (t *Table[K]) isPassedOver(c *tally[K], e *entry[K]) bool {
-	if e.ready() || e.Awake || e == c.claimant {
-		return false
-	}
-	return c.holdsWakes || c.longBusy > 0 && c.longBusy+e.Expect > t.memory || t.cannotFit(c, e)
-}
-
 // seat gives an actor a worker.
 func (c *tally[K]) seat(e *entry[K], now time.Time) {
 	e.order = Run
@@ -348,9 +369,7 @@ func (c *tally[K]) seat(e *entry[K], now time.Time) {
 
 // letIn takes a waiter out of the line, and gives it its RAM.
 func (t *Table[K]) letIn(c *tally[K], e *entry[K], now time.Time) {
-	if e == c.claimant {
-		t.endClaim(c)
-	}
+	t.leaveQueue(c, e, now)
 	if !e.Awake || !e.ready() {
 		e.roseAt = now
 		e.returned = e.Awake
@@ -358,9 +377,7 @@ func (t *Table[K]) letIn(c *tally[K], e *entry[K], now time.Time) {
 		e.stoppedAt = time.Time{}
 	}
 	t.countTurn(c, e)
-	e.deferred = false
 	e.blockedAt = time.Time{}
-	e.lackedAt = time.Time{}
 	if e.loaded {
 		e.loaded = false
 		c.countStaged(e, -1)
@@ -372,51 +389,14 @@ func (t *Table[K]) letIn(c *tally[K], e *entry[K], now time.Time) {
 		return
 	}
 	e.woken = now
+	e.restoring = !e.inRAM() && !e.Booting
 	e.wakeSince = e.Since
-	if e.Since.Before(t.lastWake) { // As in mergeLines, a long line of wakes must not keep the awake actors from their turns.
+	if e.Since.Before(t.lastWake) { // As in lineUp, a long line of wakes must not keep the awake actors from their turns.
 		e.wakeSince = t.lastWake
 	}
 	t.lastWake = now
-	t.noteWake(now)
 	t.grants = append(t.grants[max(0, len(t.grants)+1-paceSample):], now)
 	c.used += e.growth()
-}
-
-// lacksRAM reports whether the ith waiter has to wait for RAM. behind is set if RAM is being freed for an earlier one.
-func (t *Table[K]) lacksRAM(c *tally[K], i int, behind bool, now time.Time) bool {
-	e := c.waiting[i]
-	switch {
-	case e.ready():
-		return c.mustNotGrow(e)
-	case e.Awake:
-		return !t.mayComeBack(c, i, now)
-	}
-	return behind && e != c.claimant || !t.fits(c, i)
-}
-
-// fits reports whether there is RAM for the ith waiter. One that is larger than all of it runs alone, or beside lowered actors only.
-func (t *Table[K]) fits(c *tally[K], i int) bool {
-	e := c.waiting[i]
-	if c.used+c.reservedAgainst(e)+max(e.growth(), 1) <= t.ramFor(c, e) {
-		return true
-	}
-	if c.running > 0 || len(c.loaders) > 0 {
-		return false
-	}
-	if e == c.claimant && !e.Awake && c.used-e.Bytes <= min(c.aside, t.mostAside()) {
-		return true
-	}
-	return c.stopped == 0 && len(c.frozen) == 0 && !slices.ContainsFunc(c.waiting[i+1:], (*entry[K]).inRAM)
-}
-
-// displace frees bytes of RAM by closing the instances of the last waiters in line.
-func displace[K comparable](waiting []*entry[K], bytes int64) {
-	for _, e := range slices.Backward(waiting) {
-		if bytes > 0 && e.inRAM() && !e.Pinned && !e.Awake {
-			e.order = Displace
-			bytes -= e.Bytes
-		}
-	}
 }
 
 // rank sorts the highest score first.

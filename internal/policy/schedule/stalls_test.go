@@ -1,12 +1,9 @@
 package schedule
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // Twelve actors have commands running, on a node with room for two. Short requests for other actors keep coming.
@@ -35,11 +32,9 @@ func TestWorkInProgressDoesNotStandStillForLong(t *testing.T) {
 			models[0] = nil
 		}
 	}
-	var err error
 	if longest > limit {
-		err = fmt.Errorf("a command stood still for %v", longest)
+		t.Errorf("a command stood still for %v", longest)
 	}
-	knownbug.Expect(t, "KB-27", err)
 }
 
 // The store hangs, so the saves of the actors that have grown neither end nor fail.
@@ -47,11 +42,9 @@ func TestAHungSaveOfAGrownActorHoldsUpNoOther(t *testing.T) {
 	table := grownTable(func(s *State) { s.Saving = true }, 400, 400, 400)
 	table.Plan(start.Add(stopFor))
 	table.Plan(start.Add(time.Minute))
-	var err error
 	if table.Order("bystander") != Run {
-		err = errors.New("an actor that is in RAM and has not grown has had no worker for a minute")
+		t.Error("an actor that is in RAM and has not grown has had no worker for a minute")
 	}
-	knownbug.Expect(t, "KB-29", err)
 
 	for k := range 3 {
 		failed := State{Awake: true, Bytes: 400 * mib, Floor: 20 * mib}
@@ -70,15 +63,14 @@ func TestACallerWhoseSaveHasFailedKeepsNoCalleeOut(t *testing.T) {
 	caller := State{Awake: true, Blocked: true, Answering: true, Bytes: 700 * mib, Floor: 20 * mib}
 	callee := State{Wants: true, Since: start, Awake: true, SteppedAside: true, Bytes: 20 * mib, Expect: 700 * mib}
 	callee.Rung = Parked
-	pin(&caller)
+	caller.Pinned = true
+	caller.MayStepAside = true // As TestACallerWhoseSaveHasFailedStepsAside in package lifecycle has it.
 	table.Update("caller", caller)
 	table.Update("callee", callee)
 	for now := start; now.Sub(start) < 10*time.Minute; now = now.Add(time.Second) {
 		table.Plan(now)
 	}
-	var err error
 	if table.Order("callee") != Run && !table.Turn("caller").StepAside {
-		err = errors.New("the callee has no worker, and no room is being made for it")
+		t.Error("the callee has no worker, and no room is being made for it")
 	}
-	knownbug.Expect(t, "KB-28", err)
 }

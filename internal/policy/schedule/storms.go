@@ -73,37 +73,24 @@ func (t *Table[K]) countStorm(c *tally[K], now time.Time) {
 	}
 }
 
-// putActiveFirst moves a storm's waiters to the end of the line. The first of them keeps its place if it has been passed too often.
-func (t *Table[K]) putActiveFirst(c *tally[K]) {
-	if !c.storming {
-		return
-	}
+// classifier returns a function that gives each waiter its class, and must be asked about them in the order of their age.
+// The first of a storm's waiters counts as active if it has been passed too often.
+func (t *Table[K]) classifier(c *tally[K]) func(*entry[K]) class {
 	owed, owedWake := t.passes.all >= mostPasses, t.passes.wakes >= mostPasses
 	// While actors take turns in RAM, others have many turns on a worker for each wake. Those take nothing from a wake that lacks room.
-	turnsInRAM := slices.ContainsFunc(t.entries, func(e *entry[K]) bool { return e.SteppedAside })
-	c.waiting = moveToEnd(c.waiting, func(e *entry[K]) bool {
+	turnsInRAM := c.storming && slices.ContainsFunc(t.entries, func(e *entry[K]) bool { return e.SteppedAside })
+	return func(e *entry[K]) class {
+		if !c.inStorm(e) {
+			return activeClass
+		}
 		needsOnlyAWorker := e.Awake || e.ready() || !turnsInRAM
-		if c.inStorm(e) && (owed && needsOnlyAWorker || owedWake && !e.Awake) {
+		if owed && needsOnlyAWorker || owedWake && !e.Awake {
 			owed = false
 			owedWake = owedWake && e.Awake
-			return false
+			return activeClass
 		}
-		return c.inStorm(e)
-	})
-}
-
-// moveToEnd moves some entries behind the others, and keeps the order of both. It asks once about each entry, in order.
-func moveToEnd[K comparable](es []*entry[K], moves func(*entry[K]) bool) []*entry[K] {
-	var last []*entry[K]
-	first := es[:0]
-	for _, e := range es {
-		if moves(e) {
-			last = append(last, e)
-		} else {
-			first = append(first, e)
-		}
+		return stormClass
 	}
-	return append(first, last...)
 }
 
 // admitRestores takes the wakes out of the line that would pass the bound of LimitRestores.

@@ -140,7 +140,7 @@ func TestAStormKeepsNoWakeOutOfRAMThatBusyActorsHold(t *testing.T) {
 	wantOrders(t, table, map[string]Order{"storm0": Run})
 }
 
-// Three actors that never end share RAM that has room for one. An active actor always waits, and so does a storm.
+// Three actors whose calls never end share RAM that has room for one. An active actor always waits, and so does a storm.
 func TestAStormGetsEveryFourthWakeWhileActorsTakeTurnsInRAM(t *testing.T) {
 	t.Parallel()
 	for _, dormantHogs := range []bool{false, true} {
@@ -149,7 +149,8 @@ func TestAStormGetsEveryFourthWakeWhileActorsTakeTurnsInRAM(t *testing.T) {
 		var models []*model
 		now := start
 		add := func(h habit, dormant bool) {
-			models = append(models, &model{habit: h, size: size, State: State{Wants: true, Since: now, Expect: size, Dormant: dormant}})
+			s := State{Wants: true, Since: now, Expect: size, Dormant: dormant}
+			models = append(models, &model{habit: h, size: size, calls: true, State: s})
 		}
 		wakes := ""
 		for step := 0; len(wakes) < 16 && now.Sub(start) < time.Hour; step++ {

@@ -26,8 +26,10 @@ type Owner struct {
 type tenantTally struct {
 	running, inLine int
 	lastGrant       time.Time
-	rationed        bool // rationed is set if the tenant has a quota.
-	heldBack        int  // heldBack counts its waiters that lack a permit.
+	rationed        bool          // rationed is set if the tenant has a quota.
+	heldBack        int           // heldBack counts its waiters that lack a permit.
+	atWork          bool          // atWork is set if it has work in progress.
+	hasWake         [classes]bool // hasWake is set for each class of which lineUp has met a wake.
 }
 
 // SetPermits says how many workers a tenant that has a quota may have here. Until then it may have none.
@@ -95,27 +97,10 @@ func (t *Table[K]) countTenants(c *tally[K]) {
 	}
 }
 
-// interleaveTenants puts the waiters in the order of their tenants' turns. Those of one tenant keep their order.
-func (t *Table[K]) interleaveTenants(c *tally[K]) {
-	if t.tenants == nil {
-		return
-	}
-	for _, tally := range t.tenants {
-		tally.inLine = 0
-	}
-	for _, e := range c.waiting {
-		e.nth = e.owner.running + e.owner.inLine
-		e.owner.inLine++
-	}
-	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int {
-		return cmp.Or(cmp.Compare(a.nth, b.nth), a.owner.lastGrant.Compare(b.owner.lastGrant))
-	})
-}
-
 // holdBackUnpermitted takes the waiters that lack a permit out of the line.
 func (t *Table[K]) holdBackUnpermitted(c *tally[K]) {
 	c.waiting = slices.DeleteFunc(c.waiting, func(e *entry[K]) bool {
-		lacksPermit := e.Quota > 0 && e.nth >= t.permits[e.Tenant]
+		lacksPermit := e.Quota > 0 && e.place.nth >= t.permits[e.Tenant]
 		if lacksPermit {
 			e.owner.heldBack++
 		}

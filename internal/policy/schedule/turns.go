@@ -5,12 +5,7 @@ import (
 	"time"
 )
 
-// This file shares the workers between two lines: the actors that are awake and were stopped, and those that must be woken.
-//
-// One queue in order of age would not do. Under overload it is as long as the requests' deadlines, and an actor in the
-// middle of a request would go through all of it for each slice. Nor may awake actors always go first, since a few long
-// builds would then shut out every new request. So only the first wake in line competes with them, and it counts as having
-// come when the wake before it got a worker. The more awake actors want a worker, the fewer others are woken.
+// This file ends the turns of busy actors on workers that others wait for.
 
 // longLine is how many waiters for each worker show that the node is overloaded. A node whose workers are
 // busy for a quarter of the time seldom has more, and one that is offered more than it can serve soon does.
@@ -60,25 +55,6 @@ func (t *Table[K]) Stopped() (stopped []K) {
 		}
 	}
 	return stopped
-}
-
-// mergeLines puts the waiters, which are in order of Since, in the order of their turns.
-func (t *Table[K]) mergeLines(c *tally[K], now time.Time) {
-	if c.stopped == 0 {
-		return
-	}
-	wakesAt := t.lastWake
-	for _, e := range c.waiting {
-		e.place = e.Since
-		if e.Awake {
-			continue
-		}
-		if e.place.Before(wakesAt) {
-			e.place = wakesAt
-		}
-		wakesAt = now
-	}
-	slices.SortStableFunc(c.waiting, func(a, b *entry[K]) int { return a.place.Compare(b.place) })
 }
 
 // endTurns tells the busy actors that others want their workers. coming is how many workers idle actors are about to give up.

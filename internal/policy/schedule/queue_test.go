@@ -11,6 +11,8 @@ import (
 const (
 	jobGuess    = 25 * mib
 	jobLowering = time.Second
+	// A job that has so much work waits for an actor that it has called.
+	endlessCall = time.Hour
 )
 
 // job is a model of an actor that is expected to be small. Its request has it grow to size, and then work for a while.
@@ -47,6 +49,7 @@ func (j *job) step(table *Table[int], k int, now time.Time) {
 		}
 		j.reached = min(j.reached+20*mib, j.size)
 		j.State = State{Wants: true, Awake: true, Answering: true, MayStepAside: true, Floor: crowdFloor, Bytes: j.reached, Expect: j.reached}
+		j.Calling = j.work == endlessCall
 	case !j.Wants:
 		j.Wants = true
 		j.Since = now
@@ -88,7 +91,7 @@ func playJobs(seed uint64, work func(*rand.Rand) time.Duration, look func(jobs m
 	}
 }
 
-// This is the bound of backlog.go. A job may wait for each that was let in before it, or while no request was kept out of RAM,
+// This is the bound of queue.go. A job may wait for each that was let in before it, or while no request was kept out of RAM,
 // or in a turn of the wakes. It waits for no other.
 func TestADeliveredRequestWaitsOnlyForThoseThatWereLetInWithIt(t *testing.T) {
 	short := func(random *rand.Rand) time.Duration { return time.Duration(1+random.IntN(30)) * crowdStep }
@@ -131,10 +134,10 @@ func TestADeliveredRequestWaitsOnlyForThoseThatWereLetInWithIt(t *testing.T) {
 	}
 }
 
-// No job ever answers, as if each were waiting for an actor that it has called.
+// No job ever answers, since each is waiting for an actor that it has called.
 func TestABacklogOfLongRequestsDoesNotShutTheNode(t *testing.T) {
 	for seed := range uint64(50) {
-		playJobs(seed, func(*rand.Rand) time.Duration { return time.Hour }, func(jobs map[int]*job, now time.Time) {
+		playJobs(seed, func(*rand.Rand) time.Duration { return endlessCall }, func(jobs map[int]*job, now time.Time) {
 			lastWake, asking := start, false
 			for _, j := range jobs {
 				asking = asking || !j.Awake
@@ -169,6 +172,36 @@ func TestOnlyARequestThatLacksRAMHoldsWakesBack(t *testing.T) {
 		table.Plan(start.Add(stopFor + longWait))
 		if held := table.Order("new") != Run; held != (name == "is being lowered") {
 			t.Errorf("beside an actor that outgrew the node and %s, a wake has the order %d", name, table.Order("new"))
+		}
+	}
+}
+
+func TestAFullNodeTurnsOnlySomeWakesAway(t *testing.T) {
+	for name, c := range map[string]struct {
+		change     func(work, wake *State)
+		turnedAway bool
+	}{
+		"requests":             {func(_, _ *State) {}, true},
+		"computing":            {func(work, _ *State) { work.Answering = false }, true},
+		"calls":                {func(work, _ *State) { work.Calling = true }, false},
+		"timers":               {func(work, _ *State) { work.Answering, work.Unblocked = false, true }, false},
+		"blocked requests":     {func(work, _ *State) { work.Wants = false }, false},
+		"requests, if small":   {func(_, wake *State) { wake.Expect = 125 }, false},
+		"another tenant's":     {func(work, _ *State) { work.Tenant = "other" }, false},
+		"its own tenant's too": {func(work, wake *State) { work.Tenant, wake.Tenant = "same", "same" }, true},
+	} {
+		table := New(4, 1000, next{})
+		work := State{Wants: true, Awake: true, Answering: true, MayStepAside: true, SteppedAside: true, Since: start, Bytes: 10, Expect: 500}
+		work.Rung = Parked
+		wake := State{Wants: true, Since: start.Add(-time.Second), Expect: 200}
+		c.change(&work, &wake)
+		for _, k := range []string{"a", "b", "c", "d"} {
+			table.Update(k, work)
+		}
+		table.Update("wake", wake)
+		table.Plan(start)
+		if got := table.TurnsAway("wake"); got != c.turnedAway || got == (table.Order("wake") == Run) {
+			t.Errorf("beside %s, a wake is turned away: %v, and has the order %d", name, got, table.Order("wake"))
 		}
 	}
 }

@@ -175,3 +175,53 @@ func TestOnAFullMachineTheLargestWaitsForTheOthersToMakeRoom(t *testing.T) {
 		t.Errorf("once there is room, the largest has the turn %+v", got)
 	}
 }
+
+// To step aside would put more writes on the disk that the sleeper's save is waiting for.
+func TestAnActorThatHasGrownFirstWaitsForASaveThatWillMakeRoom(t *testing.T) {
+	table := grownTable(func(*State) {}, 200, 250, 300)
+	table.Update("bystander", State{Bytes: 300 * mib, Saving: true})
+	table.Plan(start.Add(awaitSavesFor - time.Second))
+	if got := table.Turn("0"); table.Order("bystander") != Evict || !got.Withheld || got.StepAside {
+		t.Errorf("the sleeper has the order %d, and the smallest that has grown the turn %+v", table.Order("bystander"), got)
+	}
+	table.Plan(start.Add(awaitSavesFor))
+	if !table.Turn("0").StepAside {
+		t.Error("it waits for a save that may never end")
+	}
+}
+
+// The store hangs, and each actor that gets a worker grows. The steady one goes on, unless the machine itself is full.
+func TestEachFurtherActorThatGrowsDoublesThePause(t *testing.T) {
+	table := grownTable(func(s *State) { s.Saving = true }, 600, 600, 600)
+	waiter := func(size int64) State {
+		return State{Wants: true, Awake: true, MayStepAside: true, Since: start, Bytes: size * mib}
+	}
+	table.Remove("bystander")
+	wantOrder := func(k string, want Order, at time.Duration) {
+		t.Helper()
+		table.Update(k, State{Awake: true, MayStepAside: true, Bytes: mib})
+		table.Update(k, waiter(1))
+		table.Plan(start.Add(at))
+		if got := table.Order(k); got != want {
+			t.Errorf("after %v, %s has the order %d, want %d", at, k, got, want)
+		}
+	}
+	wantOrder("steady", None, firstPause-time.Second)
+	wantOrder("steady", Run, firstPause)
+	table.Update("grower", waiter(100))
+	wantOrder("untried", None, firstPause)
+	wantOrder("steady", Run, 2*firstPause)
+	wantOrder("untried", None, 3*firstPause-time.Second)
+	table.Update("steady", State{})
+	wantOrder("untried", Run, 3*firstPause)
+	table.SetMachineRoom(1000 * mib)
+	wantOrder("untried", None, time.Hour)
+}
+
+// Such a report says only that the worker is free. If it took the actor out of the count, two actors would let each other run by turns.
+func TestTheReportOfAStopLetsNoOtherGrownActorRun(t *testing.T) {
+	table := grownTable(func(*State) {}, 200, 250, 300)
+	table.Update("1", State{Awake: true, Bytes: 250 * mib})
+	table.Update("2", State{Awake: true, Bytes: 300 * mib})
+	wantOrders(t, table, map[string]Order{"0": None})
+}

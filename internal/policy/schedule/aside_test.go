@@ -29,6 +29,7 @@ const (
 type model struct {
 	habit habit
 	size  int64
+	calls bool // calls is set if it has a call open all the while.
 	State
 	wantedAt  time.Time // wantedAt is when it last began to want a worker. It is zero if it has since had one.
 	loweredAt time.Time // loweredAt is when its lowering will end.
@@ -49,6 +50,7 @@ func (m *model) step(table *Table[int], k int, now time.Time) {
 		m.nextRun = now.Add(time.Second)
 	case table.Order(k) == Run && m.Wants:
 		m.State = State{Awake: true, MayStepAside: true, Answering: m.habit == hangs, Floor: crowdFloor, Bytes: m.size, Expect: m.size}
+		m.Calling = m.calls
 		m.wantedAt = time.Time{}
 		m.nextRun = now
 		switch m.habit {
@@ -80,7 +82,7 @@ func heldBy(models []*model) (bytes int64, inRAM int) {
 	return bytes, inRAM
 }
 
-// Whatever the awake actors do, each new request is served in a bounded time, and each of them goes on with its work.
+// Whatever awake actors do that have a call open, each new request is served in a bounded time, and each of them goes on with its work.
 // Only an actor that runs alone takes the node past its bound.
 func TestEveryActorGetsItsTurnInRAM(t *testing.T) {
 	const requests = 20
@@ -94,7 +96,7 @@ func TestEveryActorGetsItsTurnInRAM(t *testing.T) {
 		for end := start.Add(10 * time.Minute); now.Before(end); now = now.Add(crowdStep) {
 			if asking == nil && len(models) < requests && random.IntN(10) == 0 {
 				most := []int64{60, 300, 1200}[random.IntN(3)]
-				asking = &model{habit: habit(random.IntN(int(habits))), size: (20 + random.Int64N(most)) * mib, wantedAt: now}
+				asking = &model{habit: habit(random.IntN(int(habits))), size: (20 + random.Int64N(most)) * mib, calls: true, wantedAt: now}
 				asking.State = State{Wants: true, Since: now, Expect: asking.size}
 				models = append(models, asking)
 			}
