@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 var errCrashed = errors.New("the guest has crashed")
@@ -31,13 +32,15 @@ type guest struct {
 	simActor *simActor
 	root     actor.Root
 	state
+	memory
 
 	started  latch   // started is closed once the sandbox has been restored.
 	arrived  *latch  // arrived is closed when its working set has been fetched. It is nil once that has been loaded.
 	slowdown float64 // slowdown multiplies the times of its wake.
-	ramBytes int64   // ramBytes is its bytes of RAM.
+	ramBytes int64   // ramBytes is its bytes of RAM on the top rung.
 	unsaved  int64   // unsaved is the bytes that its next checkpoint will store.
 	crashed  bool
+	loading  bool // loading is set from its start until its first request has its pages.
 
 	tool    *task // tool is the task of the request whose tool is computing, or nil.
 	stopped bool  // stopped is set while that tool has been preempted.
@@ -61,7 +64,8 @@ func (g *guest) lookup(key [16]byte) *ledgerEntry {
 // start restores a checkpoint, and sends for its working set meanwhile.
 func (n *node) start(s *simActor, root actor.Root) *guest {
 	shape, costs := &n.cfg.Actor, &n.cfg.Costs
-	g := &guest{node: n, simActor: s, root: root, slowdown: n.slowdown(), ramBytes: shape.Sandbox}
+	g := &guest{node: n, simActor: s, root: root, slowdown: n.slowdown(), ramBytes: shape.Sandbox, loading: !n.cfg.naive}
+	g.wokeFrom = schedule.Closed
 	if i := slices.IndexFunc(s.saved, func(c saved) bool { return c.root == root }); i >= 0 {
 		g.state = s.saved[i].state
 	}
@@ -74,6 +78,7 @@ func (n *node) start(s *simActor, root actor.Root) *guest {
 		}
 		g.arrived = n.prefetch(s, cached, shape.WorkingSet)
 		n.compute(t, n.machine, scale(costs.Restore, g.slowdown), costs.Cores)
+		g.stalled = n.now - began
 		n.pace.End(n.now-began, n.time())
 		g.started.close()
 	})
@@ -101,6 +106,8 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 		Made: n.now, Key: op.Key, Seq: uint64(e.Seq), Epoch: uint64(e.Epoch)})
 	g.link = link
 
+	g.rise(t)
+	began := n.now
 	if g.arrived != nil {
 		n.compute(t, n.machine, scale(costs.Load, g.slowdown), costs.Cores)
 	}
@@ -114,6 +121,11 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 		g.grow(shape.WorkingSet)
 	}
 	g.grow(shape.Fresh)
+	g.stalled += n.now - began
+	if g.loading && x.r.guest == g {
+		x.r.endLoading()
+		g.runTool(x, 0)
+	}
 	n.compute(t, n.machine, scale(costs.Warm, n.slowdown()), 1)
 	rest := shape.Sandbox + shape.Memory - g.ramBytes
 	if x.routedRequest.readAll && rest > 0 {
@@ -124,6 +136,8 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 
 	n.startWork(n.machine, costs.Upkeep, 1, func() {})
 	g.runTool(x, op.Work.Sleep)
+	n.lengths.Observe(s.uid, s.rec.Template, costs.Warm+op.Work.Sleep)
+	s.dormant = false
 	if op.Work.Audit || x.routedRequest.sendsOutbound {
 		// Outbound traffic passes the gate too.
 		made := n.now
@@ -138,13 +152,17 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 
 // runTool computes for so long on a worker. The time for which the guest is stopped does not count.
 func (g *guest) runTool(x *exchange, left time.Duration) {
-	if left <= 0 {
+	if left <= 0 && !g.stopped {
 		return
 	}
 	g.tool = x.task
 	x.r.notify()
 	for left > 0 || g.stopped {
 		x.task.await(forever, func() bool { return !g.stopped })
+		if g.rising {
+			g.rise(x.task)
+			continue
+		}
 		began := g.node.now
 		x.task.await(began+left, func() bool { return g.stopped })
 		left -= g.node.now - began
@@ -170,7 +188,7 @@ func (g *guest) readAll(x *exchange, rest int64) {
 		arrived.wait(x.task, forever)
 		n.cache.add(g.simActor, g.root, bytes, n.cfg.Actor.Memory)
 		g.grow(bytes)
-		x.r.notify()
+		g.runTool(x, time.Microsecond) // The guest can be stopped here, as when it has outgrown its grant.
 	}
 }
 

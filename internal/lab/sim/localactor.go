@@ -27,6 +27,8 @@ type localActor struct {
 	dropped bool // dropped is set if a router has said that the frozen copy is of no use.
 	movable bool
 
+	lastDeadline time.Time
+
 	guest      *guest
 	frozen     bool
 	cachedRoot actor.Root
@@ -38,6 +40,8 @@ type localActor struct {
 	growth     lifecycle.Growth
 	turns      lifecycle.Turns
 	arrival    arrival
+	move       *move
+	workerWait time.Duration
 	waited     *queuedRequest // waited is the request for whose sake the actor last stopped resting.
 }
 
@@ -87,6 +91,7 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 	*f = lifecycle.Facts{
 		Now:             now,
 		Order:           n.table.Order(uid),
+		Move:            n.table.Move(uid),
 		Crowded:         n.table.Crowded(),
 		Turn:            n.table.Turn(uid),
 		WorkerFree:      n.table.WorkerFree(),
@@ -106,10 +111,15 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 		Turns:           r.turns,
 		Movable:         r.movable,
 		Fence:           r.fence,
+		Moving:          r.move != nil,
+		FillReasons:     lifecycle.FillReasons{Costly: r.guest != nil && r.guest.costly},
 	}
 	if r.arrival.far && !r.arrival.cold {
 		f.Fetched = r.arrival.fetchedAt
 		f.Refetch = n.table.RefetchDelay()
+	}
+	if r.guest != nil {
+		f.Refetch = max(f.Refetch, r.workerWait)
 	}
 	if l := r.head(); l != nil {
 		f.Head = r.withLimitedWait(l)
@@ -124,6 +134,7 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 // withLimitedWait returns the facts of the first request. That of a resting actor waits briefly for a worker, and only once.
 func (r *localActor) withLimitedWait(l *queuedRequest) *lifecycle.Request {
 	head := l.Request
+	head.LastDeadline = r.lastDeadline
 	switch {
 	case r.inc != nil && r.inc.Resting && head.WorkerWait <= placement.RoundWorkerWait:
 		head.WorkerWait = min(head.WorkerWait, placement.LastNodeWorkerWait)
@@ -153,6 +164,10 @@ func (r *localActor) run(t *task) {
 	for {
 		r.changed = false
 		r.observe(f)
+		if f.Running() && r.guest.loading && f.Head == nil && !f.Busy() { // Its request has gone.
+			r.endLoading()
+			continue
+		}
 		if r.step(f) {
 			continue
 		}
@@ -195,6 +210,12 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 		if r.inc == nil {
 			r.guest = nil
 		}
+	case lifecycle.SetAside:
+		return r.setAside(f)
+	case lifecycle.Move:
+		return r.stepMove(f)
+	case lifecycle.CutLocally:
+		r.cutLocally()
 	case lifecycle.RejectStale:
 		r.withdraw(head)
 	case lifecycle.BeginPause:
@@ -227,6 +248,10 @@ func (r *localActor) do(action lifecycle.Action, f *lifecycle.Facts) bool {
 	case lifecycle.TryElsewhere:
 		turnBack(r.mailbox.Drain(), peer.Busy)
 	case lifecycle.Deliver:
+		if r.guest.loading && !f.Unused { // Only the request that woke the guest is delivered without a worker.
+			r.endLoading()
+			break
+		}
 		if !f.Busy() {
 			r.turns.NoteBusy(f.Now)
 		}
@@ -256,8 +281,8 @@ func (r *localActor) updateScheduler(s schedule.State) bool {
 	s.Cold = r.arrival.cold
 	s.Fresh = r.arrival.fresh
 	if r.guest != nil {
-		s.Bytes = r.guest.ramBytes
-	} else if !s.Wants && r.mailbox.Len() == 0 && r.arrival.fetch == nil {
+		s.Bytes = r.guest.holds(r.guest.rung)
+	} else if !s.Wants && r.mailbox.Len() == 0 && r.arrival.fetch == nil && r.move == nil {
 		n.table.Remove(uid)
 		delete(n.actors, uid)
 		return false
@@ -265,12 +290,48 @@ func (r *localActor) updateScheduler(s schedule.State) bool {
 	if running && !r.lastWake.unused && !r.inc.AwaitingResponse {
 		n.sizes.Observe(uid, r.simActor.rec.Template, s.Bytes)
 	}
-	if r.growth.MayGrow(s, s.Awake, n.time()) {
+	if r.growth.MayGrow(s, s.Awake && r.guest.rung == schedule.Frozen, n.time()) {
 		s.Expect = n.sizes.Expect(uid, r.simActor.rec.Template)
+	}
+	if n.cfg.naive {
+		s.MayStepAside = false
+		s.Deadline = time.Time{}
+	} else {
+		r.addToReport(&s)
 	}
 	n.table.Update(uid, s)
 	r.waking = r.waking && running && r.lastWake.unused
 	return true
+}
+
+// addToReport adds what the naive policy does not tell the scheduler.
+func (r *localActor) addToReport(s *schedule.State) {
+	g := r.guest
+	s.Dormant = r.simActor.dormant
+	s.Answering = r.inc != nil && r.inc.Working > 0
+	s.Loading = g == nil && r.head() != nil || g != nil && g.loading && s.Awake && !s.Idle
+	if s.Wants && (s.Answering || !s.Awake) {
+		s.Length = r.node.lengths.Least(r.simActor.uid, r.simActor.rec.Template)
+	}
+	if g != nil {
+		r.addRungs(s)
+	}
+}
+
+// endLoading stops a guest that has loaded, unless it has a worker.
+func (r *localActor) endLoading() {
+	n, g := r.node, r.guest
+	uid := r.simActor.uid
+	g.loading = false
+	n.table.EndLoading(uid)
+	if !n.table.HasWorker(uid) {
+		n.planNow()
+	}
+	if !n.table.HasWorker(uid) {
+		r.turns.NoteLoaded(n.time())
+		g.stopped = true
+	}
+	r.notify()
 }
 
 func (r *localActor) withdraw(l *queuedRequest) {
@@ -280,11 +341,17 @@ func (r *localActor) withdraw(l *queuedRequest) {
 
 // freeze gives up the worker, and decides when the actor will be saved.
 func (r *localActor) freeze(f *lifecycle.Facts) {
+	r.stopLowering()
+	r.guest.loading = false
+	r.guest.stopped = false
 	r.frozen = true
 	r.yielded = f.Now
 	if r.node.cfg.naive && f.Head == nil {
 		r.inc.DueAt = f.Now
 		return
+	}
+	if !r.node.cfg.naive {
+		r.recordWakeCost()
 	}
 	r.inc.DueAt = f.SaveAt(f.Now.Add(r.node.predictor.Next(r.simActor.uid, f.Now)))
 	r.updateScheduler(schedule.State{})
@@ -308,6 +375,9 @@ func (r *localActor) preempt() bool {
 
 // continueGuest lets a stopped guest run on the worker that it has been given.
 func (r *localActor) continueGuest() {
+	if r.turns.Aside != schedule.NoMove {
+		r.beginRise()
+	}
 	r.turns.NoteContinue(r.node.time())
 	r.inc.Dirty = true
 	r.guest.release()
@@ -315,19 +385,19 @@ func (r *localActor) continueGuest() {
 
 // wake gets the guest running.
 func (r *localActor) wake(l *queuedRequest) {
-	from := "memory"
 	r.waking = true
-	if r.inc == nil {
-		if r.guest != nil && r.cachedRoot != l.Record.Head.Root {
-			r.guest = nil // The actor has run elsewhere since.
-		}
-		if r.guest == nil {
-			from = r.tier(l.Record)
-		}
-		if !r.activate(l.Record) {
-			r.withdraw(l)
-			return
-		}
+	if r.inc == nil && r.cachedRoot != l.Record.Head.Root {
+		r.guest = nil // The actor has run elsewhere since.
+	}
+	var from string
+	if r.guest == nil {
+		from = r.tier(l.Record)
+	} else {
+		from = r.beginRise()
+	}
+	if r.inc == nil && !r.activate(l.Record) {
+		r.withdraw(l)
+		return
 	}
 	now := r.node.time()
 	r.frozen = false
@@ -427,6 +497,7 @@ func (r *localActor) cut(f *lifecycle.Facts) {
 	n := r.node
 	inc := r.inc
 	g := r.guest
+	r.stopLowering()
 	s := &save{Checkpoint: ownership.Checkpoint{Head: actor.Head{Epoch: inc.Epoch}, Seq: inc.rec.Seq, Busy: f.Busy()}}
 	s.Root.Pack = ownership.FirstOrphan(inc.rec)
 	r.updateScheduler(schedule.State{Wants: f.Running() || r.savesOnWorker(f), Saving: true})

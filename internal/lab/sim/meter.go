@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/lab/checker"
+	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
 // moments is how many parts a timeline has.
@@ -24,6 +25,8 @@ type meter struct {
 	stormFetched int64
 	timeline     []Moment
 	mostInRAM    int
+	rises        [schedule.Closed]int // rises counts the wakes and returns of guests that a node has kept, by their rungs.
+	stepsAside   int
 
 	counters          // These count from the start of the run.
 	spent    counters // spent is their growth between from and to.
@@ -70,7 +73,7 @@ func (w *world) watch(t *task) {
 				_, waiting, _ := machine.node.table.Usage()
 				at.Waiting += float64(waiting) / looks
 				for _, r := range machine.node.actors {
-					if r.guest != nil {
+					if r.guest != nil && r.guest.rung == schedule.Frozen {
 						inRAM++
 					}
 					if r.waking || r.inc != nil && r.inc.Working > 0 {

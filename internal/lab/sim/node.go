@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -42,11 +43,14 @@ type node struct {
 		schedule.Policy[actor.UID]
 		Observe(actor.UID, time.Time)
 	}
-	pace     *placement.Pace
-	sizes    schedule.Sizes[actor.UID]
-	planned  time.Duration // planned is when the scheduler last ran.
-	planning bool          // planning is set while its next run has been put off.
-	waiting  int           // waiting counts the local actors that want a worker, and have none.
+	pace       *placement.Pace
+	sizes      schedule.Sizes[actor.UID]
+	costs      schedule.Costs[actor.UID]
+	lengths    schedule.Lengths[actor.UID]
+	replanning bool          // replanning is set while a plan is due because a waiter lacks RAM.
+	planned    time.Duration // planned is when the scheduler last ran.
+	planning   bool          // planning is set while its next run has been put off.
+	waiting    int           // waiting counts the local actors that want a worker, and have none.
 
 	// These belong to the node's client of the store.
 	fetched      map[actor.Root]bool        // fetched has the checkpoints that were fetched without a worker, and not yet woken.
@@ -75,6 +79,7 @@ func (w *world) boot(m *machine, workers int) {
 		n.predictor = lru{}
 	}
 	n.table = schedule.New(workers, w.cfg.NodeMemory, n.predictor)
+	n.table.LimitLowered(w.cfg.NodeCache/2, math.MaxInt)
 	m.node = n
 	w.boots[holder] = n
 	w.registry.logs[holder] = new(nodeLog)
@@ -103,6 +108,13 @@ func (n *node) planNow() {
 	n.table.SetDelay(n.link.Delay(n.time()))
 	for _, uid := range n.table.Plan(n.time()) {
 		n.actors[uid].notify()
+	}
+	if n.table.AwaitsRAM() && !n.replanning {
+		n.replanning = true
+		n.process.after(200*time.Millisecond, func() {
+			n.replanning = false
+			n.plan()
+		})
 	}
 }
 
@@ -150,6 +162,10 @@ func (n *node) serve(a *attempt) {
 		n.pace.SetComputing(computing)
 	}
 	a.pace = n.pace.Time()
+	hopeless := n.table.Hopeless
+	if s.dormant {
+		hopeless = n.table.HopelessIfDormant
+	}
 	if l.r == nil {
 		switch {
 		case !l.Held && n.table.Swamped("", l.Arrived, l.Deadline, now) && n.arrivalOf(s, a.Record.Head.Root).cold:
@@ -161,7 +177,7 @@ func (n *node) serve(a *attempt) {
 		case n.pace.Declines(a.PaceLimit, n.cache.has(s, a.Record.Head.Root), now):
 			a.turnBack(peer.Busy)
 			return
-		case !l.Held && !n.cfg.naive && n.table.Hopeless("", l.Arrived, l.Deadline, now):
+		case !l.Held && !n.cfg.naive && hopeless("", l.Arrived, l.Deadline, now):
 			a.turnBack(peer.Swamped)
 			return
 		}
@@ -179,6 +195,9 @@ func (n *node) serve(a *attempt) {
 		return
 	}
 	a.queued = l
+	if r.mailbox.Len() == 1 || l.Deadline.After(r.lastDeadline) {
+		r.lastDeadline = l.Deadline
+	}
 	if !l.Pause {
 		n.predictor.Observe(s.uid, now)
 	}

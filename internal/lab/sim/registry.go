@@ -43,6 +43,7 @@ type simActor struct {
 	lastKey  string
 	asked    bool
 	fetched  int64
+	dormant  bool // dormant is set for an actor of the storm, until its first answer.
 }
 
 // saved is a checkpoint in the store.

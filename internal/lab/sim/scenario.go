@@ -150,6 +150,7 @@ func (w *world) arrive(a workload.Arrival) {
 	s := w.simActor(a.Actor)
 	r := &request{simActor: s, group: a.Group, readAll: w.cfg.ReadAll && a.Group == "storm",
 		template: checker.Op{Kind: checker.Call, Wait: defaultWait, Work: checker.Work{Sleep: a.Hold}}}
+	s.dormant = s.dormant || a.Group == "storm"
 	if e := w.meter.event; r.group == "" && e.Start <= w.now && w.now < e.End {
 		r.group = "bystanders"
 		if s.lastNode != nil && s.lastNode.stalled {

@@ -209,3 +209,18 @@ func BenchmarkTarget(b *testing.B) {
 		})
 	}
 }
+
+// Requests are long, and the storm's actors read all their memory, so that they outgrow their nodes.
+func TestGuestsThatGrowTakeTurnsAndWakeFromEveryRung(t *testing.T) {
+	t.Parallel()
+	c := small("storm")
+	c.ReadAll = true
+	c.NodeMemory = 1000 * mib
+	w := play(t, c)
+	if err := checker.Verdict(checker.Check(&w.history)); err != nil {
+		t.Error(err)
+	}
+	if m := &w.meter; slices.Contains(m.rises[:], 0) || m.stepsAside == 0 {
+		t.Errorf("the wakes by rung were %v, and %d guests stepped aside", m.rises, m.stepsAside)
+	}
+}
