@@ -307,6 +307,7 @@ func (r *localActor) updateScheduler(s schedule.State) bool {
 // addToReport adds what the naive policy does not tell the scheduler.
 func (r *localActor) addToReport(s *schedule.State) {
 	g := r.guest
+	s.Kind = r.simActor.rec.Template
 	s.Dormant = r.simActor.dormant
 	s.Answering = r.inc != nil && r.inc.Working > 0
 	s.Loading = g == nil && r.head() != nil || g != nil && g.loading && s.Awake && !s.Idle

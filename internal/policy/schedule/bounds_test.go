@@ -263,6 +263,32 @@ func TestGrowthAndFailingSavesNeitherFloodNorWedgeTheNode(t *testing.T) {
 	}
 }
 
+// Crowds of guests that seem small each turn out to need most of the RAM. Only the first crowd takes the node by surprise.
+func TestACrowdThatHasOutgrownTheNodeIsThenLetInAFewAtATime(t *testing.T) {
+	const size, step, work = 600 * mib, 40 * mib, time.Second
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		workers := 1 + random.IntN(3)
+		h := newHost(workers)
+		// Three are let in at once, and each needs the node for its growth, its work, its save and perhaps a lowering.
+		bound := 3*(time.Duration(size/step)*crowdStep+work+2*h.save) + stopFor
+		for crowd := range 3 {
+			var all []*guest
+			for range 8 + random.IntN(12) {
+				all = append(all, h.send(&guest{size: size, step: step, work: work}, jobGuess))
+			}
+			for end := h.now.Add(10 * time.Minute); h.unfinished() > 0 && h.now.Before(end); {
+				h.tick()
+			}
+			for _, g := range all {
+				if took := g.answered.Sub(g.delivered); g.answered.IsZero() || crowd > 0 && took > bound {
+					t.Fatalf("with seed %d, a request of crowd %d took %v after its delivery, and the bound is %v", seed, crowd, took, bound)
+				}
+			}
+		}
+	}
+}
+
 // Each guest needs most of the RAM, and calls the next. Together they are far past what the node lets in of other work.
 func TestChainsOfCallsEnd(t *testing.T) {
 	for seed := range uint64(30) {

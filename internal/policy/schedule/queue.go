@@ -12,6 +12,7 @@ import (
 //   - A request that was lowered because it outgrew its grant is interrupted, until it has ended or has had a whole turn. Meanwhile wakes
 //     get one turn in each turnFor, and no other even if they seem to fit: the sizes have just proved wrong.
 //   - Wakes get no turn while the work in progress needs mostWork times the RAM. That bounds the queue, and so each wait in it.
+//     If requests of a kind have lately been interrupted, each of that kind counts as what they grew to, once there is one for each worker.
 //
 // A wake that waits is not delivered, so it can try another node, or be refused with its id unspent.
 // An actor that has a call open does not count as work in progress, because it may be waiting for that very wake.
@@ -27,6 +28,8 @@ const (
 	smallWake = 8
 	// An interrupted request was stopped while it grew, so it may need furtherGrowth times what it held then.
 	furtherGrowth = 4
+	// What it has reached speaks for the other requests of its kind for reachLasts.
+	reachLasts = 2 * time.Minute
 )
 
 // queue is what a table remembers of the queue for RAM.
@@ -37,6 +40,21 @@ type queue struct {
 	// A wake may try other nodes, or be refused and sent again. So its claim to wakeBytes lasts for longWait after wakeSeen.
 	wakeSeen  time.Time
 	wakeBytes int64
+	reaches   recent[string, reach]
+}
+
+// reach is the most RAM that the interrupted requests of a kind have lately held.
+type reach struct {
+	bytes int64
+	at    time.Time
+}
+
+// reachOf returns that for a kind, or zero.
+func (q *queue) reachOf(kind string, now time.Time) int64 {
+	if r := q.reaches.get(kind); now.Sub(r.at) < reachLasts {
+		return r.bytes
+	}
+	return 0
 }
 
 func (q *queue) giveTurn(toWork bool, now time.Time) {
@@ -53,6 +71,9 @@ type claim[K comparable] struct {
 	head     *entry[K] // head is the waiter that room is being made for. It may be nil.
 	reserved int64     // reserved is the RAM that the side whose turn it is has claimed, and has yet to get.
 	work     int64     // work is the RAM that the work in progress would take, if none of it had to wait.
+	// workAtReach is that if each request grew to the reach of its kind. atWork counts the actors whose work both are.
+	workAtReach int64
+	atWork      int
 }
 
 // returns reports whether a waiter comes back to its work, and is no wake for a new request.
@@ -78,6 +99,10 @@ func (t *Table[K]) workOf(e *entry[K]) int64 { return min(max(e.Bytes, e.Expect)
 // countWork adds an actor to the work in progress.
 func (t *Table[K]) countWork(c *tally[K], e *entry[K]) {
 	c.work += t.workOf(e)
+	c.workAtReach += max(t.workOf(e), e.reach)
+	if !e.Blocked {
+		c.atWork++
+	}
 	if t.tenants != nil {
 		e.owner.atWork = true
 	}
@@ -85,14 +110,15 @@ func (t *Table[K]) countWork(c *tally[K], e *entry[K]) {
 
 // isFull reports whether the node has too much work in progress to take on a waiter's. No tenant is kept out by others' work alone.
 func (t *Table[K]) isFull(c *tally[K], e *entry[K]) bool {
-	if e.returns() || e.ready() || t.tenants != nil && !e.owner.atWork {
+	if e.returns() || t.tenants != nil && !e.owner.atWork {
 		return false
 	}
 	most := mostWork * t.memory
 	if small := t.memory / smallWake; t.workOf(e) <= small {
 		most += 2 * small
 	}
-	return c.work+t.workOf(e) > most
+	mayOutgrow := e.reach > 2*t.workOf(e) && c.atWork >= t.workers
+	return !e.ready() && c.work+t.workOf(e) > most || mayOutgrow && c.workAtReach+e.reach > mostWork*t.memory
 }
 
 // followWork counts the work in progress, and finds out whether a request is interrupted.
@@ -101,6 +127,13 @@ func (t *Table[K]) followWork(c *tally[K], now time.Time) {
 	for _, e := range t.entries {
 		if e.Wants || e.Moving != NoMove {
 			e.activeAt = now
+		}
+		e.reach = 0
+		if e.Wants && !e.Awake || e.Answering && !e.Blocked {
+			e.reach = min(t.queue.reachOf(e.Kind, now), t.memory)
+		}
+		if !e.outgrewAt.IsZero() && e.Rung == Frozen {
+			t.queue.reaches.put(e.Kind, reach{max(e.Bytes, t.queue.reachOf(e.Kind, now)), now})
 		}
 		if e.isAtWork(now) {
 			t.countWork(c, e)
@@ -178,8 +211,11 @@ func (t *Table[K]) firstOfEachSide(c *tally[K], now time.Time) (wake, work *entr
 
 // isPassedOver reports whether a wake may have long to wait for room, so that others go past it.
 func (t *Table[K]) isPassedOver(c *tally[K], e *entry[K]) bool {
-	if e.ready() || e.Awake || e == c.head {
+	switch {
+	case e.Awake || e == c.head:
 		return false
+	case e.ready():
+		return t.isFull(c, e)
 	}
 	return t.queue.holdsWakes() || t.isFull(c, e) || c.longBusy > 0 && c.longBusy+e.Expect > t.memory || t.cannotFit(c, e)
 }
