@@ -303,7 +303,8 @@ func TestChainsOfCallsEnd(t *testing.T) {
 			firsts = append(firsts, h.send(g, jobGuess))
 		}
 		for slices.ContainsFunc(firsts, func(g *guest) bool { return g.answered.IsZero() }) {
-			if h.tick(); h.now.Sub(start) > time.Hour {
+			h.tick()
+			if h.now.Sub(start) > time.Hour {
 				t.Fatalf("with seed %d, %d actors have waited for each other for an hour", seed, h.unfinished())
 			}
 		}

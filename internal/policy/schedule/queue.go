@@ -174,9 +174,12 @@ func (t *Table[K]) chooseHead(c *tally[K], now time.Time) {
 		q.wakeBytes = max(wake.growth(), 1)
 	}
 	wakeWaits := q.wakeWaits(now)
-	if contested := q.holdsWakes() || wakeWaits && (work != nil || q.interrupted); !contested {
+	switch contested := q.holdsWakes() || wakeWaits && (work != nil || q.interrupted); {
+	case !contested:
 		q.since = time.Time{}
-	} else if q.since = cmp.Or(q.since, now); now.Sub(q.since) > turnFor {
+	case q.since.IsZero():
+		q.since = now
+	case now.Sub(q.since) > turnFor:
 		q.giveTurn(!q.workFirst, now)
 	}
 	switch {
