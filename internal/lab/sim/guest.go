@@ -111,7 +111,9 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 	if g.arrived != nil {
 		n.compute(t, n.machine, scale(costs.Load, g.slowdown), costs.Cores)
 	}
-	n.fault(t, s, shape.Faults, shape.Fresh)
+	if g.lacks() > 0 || g.arrived != nil {
+		n.fault(t, s, shape.Faults, shape.Fresh)
+	}
 	if g.arrived != nil {
 		g.arrived.wait(t, forever)
 		g.arrived = nil

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
@@ -67,7 +68,7 @@ func (r *localActor) beginRise() string {
 	return "memory"
 }
 
-// rise has a guest that has woken from an image wait for its pages.
+// rise has a guest that has woken from an image wait for the pages that it uses. The rest come in the background.
 func (g *guest) rise(t *task) {
 	if !g.rising {
 		return
@@ -75,11 +76,39 @@ func (g *guest) rise(t *task) {
 	n := g.node
 	began := n.now
 	g.rising = false
+	used := min(g.image()*compression, n.cfg.Actor.WorkingSet+n.cfg.Actor.Fresh)
+	rest := g.image()*compression - used
 	if g.wokeFrom == schedule.Parked {
-		t.sleep(n.disk.carry(n.now, g.image()) - n.now)
+		n.useDisk(iopriority.Prefetch, used/compression).wait(t, forever)
+		n.useDisk(iopriority.Background, rest/compression)
 	}
-	n.compute(t, n.machine, schedule.Guess(schedule.Compressed, g.ramBytes), n.cfg.Costs.Cores)
+	n.compute(t, n.machine, schedule.Guess(schedule.Compressed, used), n.cfg.Costs.Cores)
+	n.startWork(n.machine, loweringPerMiB*time.Duration(rest/mib), 1, func() {})
 	g.stalled = n.now - began
+}
+
+// useDisk reads or writes so many bytes of an image.
+func (n *node) useDisk(class iopriority.Class, bytes int64) *latch {
+	return inParts(bytes, func(bytes int64, done func()) {
+		n.transferInTurn(&n.direct, &iopriority.Request{Class: class, Since: n.time(), Bytes: bytes}, n.readDisk, done)
+	})
+}
+
+// inParts transfers so many bytes one part after another, and returns a latch that is closed at the end.
+func inParts(bytes int64, transfer func(bytes int64, done func())) *latch {
+	ended := new(latch)
+	var next func()
+	next = func() {
+		part := min(bytes, readSize)
+		bytes -= part
+		if part > 0 {
+			transfer(part, next)
+		} else {
+			ended.close()
+		}
+	}
+	next()
+	return ended
 }
 
 func (r *localActor) stopLowering() {
@@ -116,14 +145,14 @@ func (m *move) work(r *localActor) func(*task) {
 	n, g := r.node, m.guest
 	return func(t *task) {
 		if m.kind == schedule.Fill {
-			arrived := n.prefetch(g.simActor, false, max(g.lacks(), 1))
+			arrived := inParts(g.lacks(), func(bytes int64, done func()) { n.read(g.simActor, iopriority.Background, n.time(), bytes, done) })
 			n.compute(t, n.machine, fillPerMiB*time.Duration(g.lacks()/mib), 1)
 			arrived.wait(t, forever)
 		} else {
 			n.compute(t, n.machine, loweringBase+loweringPerMiB*time.Duration(g.ramBytes/mib), 1)
 		}
 		if m.kind == schedule.Park && !m.cancelled {
-			t.sleep(n.disk.carry(n.now, g.image()) - n.now)
+			n.useDisk(iopriority.Background, g.image()).wait(t, forever)
 		}
 		m.done = true
 		r.notify()
