@@ -44,6 +44,9 @@ func (r *localActor) deliver(l *queuedRequest) {
 			Node: n.name, WokeFrom: "running", Held: now.Sub(l.Arrived)}
 		if r.lastWake.unused && !l.Queued.After(r.lastWake.at) {
 			answer.WokeFrom = r.lastWake.from
+			if g.wokeFrom == schedule.Closed {
+				n.meter.fromPacks = append(n.meter.fromPacks, op.N)
+			}
 		} else if found := l.routedRequest.foundRunning; found != nil {
 			found()
 		}

@@ -26,6 +26,7 @@ type meter struct {
 	timeline     []Moment
 	mostInRAM    int
 	rises        [schedule.Closed]int // rises counts the wakes and returns of guests that a node has kept, by their rungs.
+	fromPacks    []int                // fromPacks has the numbers of the calls that woke their actors from packs. Torpor-Woke-From says "disk" for an image too.
 	stepsAside   int
 
 	counters          // These count from the start of the run.

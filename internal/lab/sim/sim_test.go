@@ -113,8 +113,9 @@ func TestASlowMachineIsLeftFewWakesFromPacks(t *testing.T) {
 	c.Rate = 15
 	c.Length = time.Minute
 	var all, slow int
-	for _, op := range play(t, c).history.Ops {
-		if fromPacks := op.WokeFrom == "disk" || op.WokeFrom == "remote"; fromPacks && op.Sent > warmUp && !op.Work.Audit {
+	w := play(t, c)
+	for _, op := range w.history.Ops {
+		if slices.Contains(w.meter.fromPacks, op.N) && op.OK() && op.Sent > warmUp && !op.Work.Audit {
 			all++
 			if op.Node == "node-1" {
 				slow++

@@ -11,10 +11,12 @@ import (
 //
 // These times are judgements.
 const (
-	// A turn lasts for stayPerLowering times as long as the actor's last lowering did, so that most of the time is useful on any disk.
-	// That is kept between leastStay and mostStay. The first lowering is taken to need firstLoweringPerMiB for each MiB.
+	// A turn lasts for stayPerLowering times as long as the actor's last lowering did, so that most of the time is useful.
+	// That is kept between leastStay and mostStay. The first lowering is taken to need firstLoweringPerMiB for each MiB, and none
+	// counts for more than mostLoweringPerMiB, since the others' waits are long enough on a slow machine.
 	stayPerLowering     = 3
 	firstLoweringPerMiB = 3 * time.Millisecond
+	mostLoweringPerMiB  = 5 * time.Millisecond
 	leastStay, mostStay = 2 * time.Second, 12 * time.Second
 	// answerStay is added while a request is in progress. That will most likely end soon, and free the RAM.
 	answerStay = 5 * time.Second
@@ -158,7 +160,8 @@ func (t *Table[K]) sendToSleep(c *tally[K], now time.Time) (freed int64) {
 
 // hasStayed reports whether an actor has had its turn in RAM.
 func (e *entry[K]) hasStayed(now time.Time) bool {
-	lowering := cmp.Or(e.loweringTook, firstLoweringPerMiB*time.Duration(e.Bytes>>20))
+	size := time.Duration(e.Bytes >> 20)
+	lowering := min(cmp.Or(e.loweringTook, firstLoweringPerMiB*size), mostLoweringPerMiB*size)
 	stay := min(max(stayPerLowering*lowering, leastStay), mostStay)
 	if e.Answering {
 		stay += answerStay

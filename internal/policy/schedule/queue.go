@@ -217,8 +217,9 @@ func (t *Table[K]) isPassedOver(c *tally[K], e *entry[K]) bool {
 	switch {
 	case e.Awake || e == c.head:
 		return false
-	case e.ready():
-		return t.isFull(c, e)
+	case e.ready(): // A large sleeper with a steady flow of requests would otherwise never give up its RAM.
+		inTheWay := t.queue.holdsWakes() && c.head != nil && e.Bytes > t.memory/smallWake
+		return inTheWay || t.isFull(c, e)
 	}
 	return t.queue.holdsWakes() || t.isFull(c, e) || c.longBusy > 0 && c.longBusy+e.Expect > t.memory || t.cannotFit(c, e)
 }

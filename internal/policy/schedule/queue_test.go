@@ -205,3 +205,21 @@ func TestAFullNodeTurnsOnlySomeWakesAway(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeSleeperGetsNoRequestWhileAnInterruptedOneNeedsItsRAM(t *testing.T) {
+	table := grownTable(func(s *State) { s.Answering = true }, 200, 250, 300)
+	table.Plan(start.Add(stopFor))
+	for _, k := range []string{"1", "2", "bystander"} {
+		table.Remove(k)
+	}
+	parked := State{Wants: true, Since: start, Awake: true, Answering: true, MayStepAside: true, SteppedAside: true, Expect: 600 * mib}
+	parked.Bytes = 20 * mib
+	parked.Rung = Parked
+	table.Update("0", parked)
+	table.Update("small", State{Wants: true, Since: start.Add(-2), Bytes: 20 * mib})
+	table.Update("large", State{Wants: true, Since: start.Add(-1), Bytes: 600 * mib})
+	table.Plan(start.Add(stopFor + longWait))
+	if table.Order("small") != Run || table.Order("large") != Displace {
+		t.Errorf("the small sleeper has the order %d, and the large one %d", table.Order("small"), table.Order("large"))
+	}
+}

@@ -93,7 +93,7 @@ func (t *Table[K]) awaitsOthersSave(c *tally[K], e *entry[K]) bool {
 	return c.floor-c.asleep+c.pinnedAsleep+e.growth() > t.memory
 }
 
-// displaceForHead closes the lowered instances of sleeping waiters, wherever they are in line, if the head has long
+// displaceForHead closes the instances of sleeping waiters that are lowered or passed over, wherever they are in line, if the head has long
 // lacked their RAM. They cannot run before it has, and nothing else would take that RAM from them.
 func (t *Table[K]) displaceForHead(c *tally[K], now time.Time) {
 	e := c.head
@@ -101,7 +101,7 @@ func (t *Table[K]) displaceForHead(c *tally[K], now time.Time) {
 		return
 	}
 	lowered := slices.DeleteFunc(slices.Clone(c.waiting), func(other *entry[K]) bool {
-		return other == e || other.mayRun() || other.ready()
+		return other == e || other.mayRun() || other.ready() && !other.passedOver
 	})
 	displace(lowered, c.used-c.spare+e.growth()-t.memory)
 }
