@@ -58,7 +58,7 @@ Twelve endless commands on a node with room for two cannot all have a turn every
 
 A crowd of guests that compute while they have calls open is therefore not capped, and takes turns as before.
 
-A turn was 2 s and 10 ms for each MiB. It is now three times the actor's last lowering, so it is shorter on a quick disk and longer on a slow one. With the cap alone, the commands would stand still for 11.6 s, by arithmetic.
+A turn was 2 s and 10 ms for each MiB. It is now three times the actor's last lowering, up to 15 ms for each MiB. With the cap alone, the commands would stand still for 11.6 s, by arithmetic.
 
 ## Growth
 
@@ -81,12 +81,36 @@ A plain time limit lets every waiting actor pass its grant once. A pause that do
 
 ## The scenarios
 
-SCENARIOS
+**They do not show a gain.** Each figure is one run's slowest call after delivery, in s, on four cores of a machine whose load was 20 to 140. All runs passed, and the limit is 55.
+A star marks a run beside which our own builds or simulations used those cores, which befell more runs of the new table than of the old.
+
+| build | `ladder` | `crash-in-move` | `ladder`, starved | `crash-in-move`, starved |
+|---|---|---|---|---|
+| the old table | 10.9 | 14.5 | 9.2; 19.9\* | 20.8; 18.1\* |
+| the queue, the cap and the line | 9.9\* | 15.9\* | 20.7\*; 17.3\* | 23.0\* |
+| and a template's reach | 13.1\* | 13.6 | 21.2\* | 30.5\* |
+| and large sleepers held back, which is in use | LAST |
+
+The run of 30.5 s showed a hole that the old table had too. Two sleepers that were still in RAM needed no grant, so they took new requests for 10 s while two delivered ones waited for their room. A third did so for 5 s more.
+A sleeper that holds over an eighth of the RAM now waits, and is closed, while an interrupted request needs room. We also bounded a turn by the actor's size, since slow lowerings had made turns longer than before.
+The 40 to 52 s of [an earlier entry](late-guests.md) did not come back on either table. The late first saves of those scenarios were [the disk's](bugs/CHC-10.md): no request was in progress, and a due save takes no order from the scheduler.
 
 ## What the simulator found
 
 With rungs and stepping aside, the simulator hung at once, at one instant of virtual time. Two guests of the same size took turns at being the largest, so each was continued and stopped again without end.
 Ties now go by the order of arrival. While we looked for that, we found that the report of a stop left a guest out of the grown ones for one plan, which let the next largest run. A real node had both faults.
+
+**It also says that unasked fills are dear at the target's shape.** These are the p50 and p99 of a wake, in ms, for `torpor sim steady --nodes 4 --workers 30 --active 800 --rate 12`, with one seed.
+
+| a node's RAM | fills as they are | no unasked fill | [fills only with room, or for a guest that uses a third of its memory](grants/crowded-fills.patch) |
+|---|---|---|---|
+| 3.3 GiB, the default | 291 / 1,168 | 95 / 377 | 173 / 835 |
+| 8 GiB | 116 / 1,161 | 84 / 364 | 119 / 1,161 |
+| 32 GiB | 63 / 378 | 79 / 326 | 63 / 352 |
+| 128 GiB | 46 / 335 | 79 / 328 | 47 / 335 |
+
+Filled guests push the others out of RAM, and their images fill the disk. Without rungs the simulator had hidden that, so its figures for the target are now worse, though the product is not.
+We left the rule alone. Three real machines showed the same traffic of images, and were no quicker with fills off, because each fault took 3 ms there. The model's faults are far cheaper, and its costs of a fill and an image are not fitted to a real run.
 
 ## What was not replaced
 
