@@ -26,8 +26,9 @@ type meter struct {
 	timeline     []Moment
 	mostInRAM    int
 	rises        [schedule.Closed]int // rises counts the wakes and returns of guests that a node has kept, by their rungs.
-	fromPacks    []int                // fromPacks has the numbers of the calls that woke their actors from packs. Torpor-Woke-From says "disk" for an image too.
-	stepsAside   int
+	// fromPacks has the numbers of the calls that woke their actors from packs. Torpor-Woke-From says "disk" for an image too.
+	fromPacks  []int
+	stepsAside int
 
 	counters          // These count from the start of the run.
 	spent    counters // spent is their growth between from and to.
