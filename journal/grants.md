@@ -89,7 +89,7 @@ A star marks a run beside which our own builds or simulations used those cores, 
 | the old table | 10.9 | 14.5 | 9.2; 19.9\* | 20.8; 18.1\* |
 | the queue, the cap and the line | 9.9\* | 15.9\* | 20.7\*; 17.3\* | 23.0\* |
 | and a template's reach | 13.1\* | 13.6 | 21.2\* | 30.5\* |
-| and large sleepers held back, which is in use | LAST |
+| and large sleepers held back, which is in use | 14.4\* | 11.7\* | 19.7\* | 26.8\* |
 
 The run of 30.5 s showed a hole that the old table had too. Two sleepers that were still in RAM needed no grant, so they took new requests for 10 s while two delivered ones waited for their room. A third did so for 5 s more.
 A sleeper that holds over an eighth of the RAM now waits, and is closed, while an interrupted request needs room. We also bounded a turn by the actor's size, since slow lowerings had made turns longer than before.
@@ -110,6 +110,7 @@ Ties now go by the order of arrival. While we looked for that, we found that the
 | 128 GiB | 46 / 335 | 79 / 328 | 47 / 335 |
 
 Filled guests push the others out of RAM, and their images fill the disk. Without rungs the simulator had hidden that, so its figures for the target are now worse, though the product is not.
+At the target's counts, `torpor sim storm --duration 2m` refused nothing and broke no promise. Its bystanders' p99 was 1,129 and the storm's 764, with those fills. `thrash` at those counts had not ended after 6 minutes on shared cores.
 We left the rule alone. Three real machines showed the same traffic of images, and were no quicker with fills off, because each fault took 3 ms there. The model's faults are far cheaper, and its costs of a fill and an image are not fitted to a real run.
 
 ## What was not replaced
