@@ -71,10 +71,16 @@ These runs had one node with four workers and 691 MiB, on six cores of a busy ma
 | | `--varied` | its queue | `packed` | its queue | its restore | CPU time of a request of `packed`, with its hold |
 |---|---|---|---|---|---|---|
 | old | 183; 602; 1,358 | 5; 517; 1,205 | 67; 105; 128 | 3; 6; 16 | 15; 25; 34 | 632 |
+| the loan alone, 20 minutes later | 193; 431; 509 | 4; 75; 152 | 108; 190; 305 | 4; 38; 82 | 24; 37; 49 | 791 |
 | the loan, and [sweeps whenever RAM is free](small-tails/sweep-when-free.patch) | 198; 438; 538 | 6; 112; 331 | 89; 126; 167 | 4; 22; 53 | 24; 43; 57 | 750 |
 | both, and [one wake's RAM kept free](small-tails/headroom.patch) | 164; 345; 454 | 3; 60; 310 | 85; 131; 168 | 3; 8; 28 | 28; 44; 58 | 725 |
 
-**Sweeps lost,** though we had expected them to be the main gain. A wake that was swept from its start worked for about 24 in place of 46, but its restore grew by as much, and it took 100 more of CPU time.
+**The loan alone made plain `packed` worse.** With more RAM, actors seemed likely to stay, and slow reads made them seem costly. So the node filled 21 of them unasked, and wrote 1 GB of images in place of 0.12.
+Two pairs side by side, with no holds, showed the same: a p97 of 946 and 470, against 306 and 217. We first blamed the smaller heap and cache. Collections are about 1.8 times as frequent, but the node's CPU time in the steady load did not change.
+Lent RAM now counts for no such choice. In one more pair, that had no fill, a p97 of 391 and 159 of CPU time, against 2 fills, 465 and 169 for the loan alone. We did not run the table again with it.
+
+**Sweeps showed no gain,** though we had expected them to be the main gain. A wake that was swept from its start worked for about 24 in place of 46, but the runs with sweeps had slower restores and took 100 more of CPU time than the old code.
+The loan's fills may be part of that, and the machine's speed changed between runs, so this verdict is weak.
 First wakes, and the one in four that learns again, are not swept from the start, so the tail kept its faults. In an earlier pair with other arrivals, sweeps had won by 79 to 95.
 They may pay on more cores, or where a read takes 2 ms. We have measured neither.
 
@@ -89,6 +95,8 @@ Two nodes ran side by side, each with six workers on three cores and the same 42
 |---|---|---|
 | a fifth | 206; 1,752; 2,771, and 124; 1,256; 2,140 | 147; 588; 677, and 99; 444; 507 |
 | half, from 300 of computing on | 222; 1,321; 2,217, and 138; 866; 1,465 | 163; 870; 1,139, and 102; 443; 517 |
+| a fifth, in a third pair | 199; 2,361; 4,314 | 146; 999; 1,016 |
+| **half, from 200 of computing on,** beside that | 166; 2,209; 2,611 | 120; 1,074; 1,090 |
 
 We ran no storm with any of this.
 

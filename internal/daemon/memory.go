@@ -134,6 +134,7 @@ func (d *daemon) startMemoryBound() {
 		d.runtime.Templates.SetLimit(forGuests / 2)
 		forActors := max(forGuests-d.runtime.Templates.Cached(), forGuests/4)
 		d.node.SetMemory(forActors)
+		d.node.SetLentMemory(lent.total())
 		d.wholeRoom.perWorker.Store(forActors / int64(max(d.Workers, 1)))
 		d.runtime.SpareRAM.Store(forActors - d.node.GuestBytes())
 	}

@@ -412,8 +412,9 @@ func (a *localActor) decideFill() {
 	}
 	wokeHereBefore := s.wokeFrom != schedule.Closed || n.costs.Knows(a.uid)
 	regular := lifecycle.Regular(uint64(a.inc.rec.Seq), wokeHereBefore)
-	fits := own.Holds+lacks <= n.table.Memory()/2
-	s.transient = !lifecycle.LikelyToStay(n.costs.ArrivalsSince(a.uid), parked, n.table.Memory())
+	memory := n.table.Memory() - n.lentMemory.Load()
+	fits := own.Holds+lacks <= memory/2
+	s.transient = !lifecycle.LikelyToStay(n.costs.ArrivalsSince(a.uid), parked, memory)
 	s.costly = regular && fits && !s.transient && lifecycle.WorthFilling(own, n.costs.Heaviest(a.template), lacks)
 }
 
