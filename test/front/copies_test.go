@@ -47,14 +47,3 @@ func TestTheClientRepeatsAForkWhoseAnswerWasLost(t *testing.T) {
 		rig.Equal(t, "the error of a second call", client.Code(err), client.Conflict)
 	}
 }
-
-func TestAnOlderGoClientMayRepeatItsOwnFork(t *testing.T) {
-	t.Parallel()
-	r := pair(t)
-	c, id := r.admin(t), r.actor(t, "older")
-	call, body := "POST /v1/actors/"+id+"/fork", `{"ids": ["`+id+`-copy"]}`
-	expect(t, "201", c, call, body, "Torpor-Attempt: 7-1")
-	expect(t, "200", c, call, body, "Torpor-Attempt: 7-3")
-	expect(t, "409 conflict", c, call, body, "Torpor-Attempt: 8-1")
-	expect(t, "200", c, "POST "+client.ActorPath(id, "x"), "", "Torpor-Attempt: 7-4")
-}

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
@@ -15,9 +14,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
-
-// headerAttempt is CLIENT-NUMBER. Go clients of older versions send it, and repeat a fork with no key, so CLIENT stands for the key.
-const headerAttempt = "Torpor-Attempt"
 
 // fork makes new actors that begin as copies of this one.
 func (s *server) fork(w http.ResponseWriter, r *http.Request) error {
@@ -82,11 +78,7 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 	if err != nil {
 		return err
 	}
-	if olderClient, _, ok := strings.Cut(r.Header.Get(headerAttempt), "-"); ok && r.Header.Get(peer.HeaderKey) == "" {
-		r.Header.Set(peer.HeaderKey, olderClient)
-	} else {
-		want.Source = req.ID
-	}
+	want.Source = req.ID
 	key, err := keyOf(w, r)
 	if err != nil {
 		return err
