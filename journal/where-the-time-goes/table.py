@@ -31,6 +31,11 @@ def seconds(text: str) -> float:
     return datetime.datetime.fromisoformat(text[:19] + "+00:00").timestamp() + float("0" + text[19:].rstrip("Z"))
 
 
+def received(sample: Row) -> int:
+    """A tunnel's packets may be counted only at its own device, so this goes by the busiest."""
+    return max((int(n) for device, n in sample.get("received", {}).items() if device != "lo"), default=0)
+
+
 def use(samples: list[Row], begin: float, end: float) -> Row:
     """Returns what one machine did between two times. Processor time is in shares of all that it had."""
     times = [s["at"] for s in samples]
@@ -49,7 +54,7 @@ def use(samples: list[Row], begin: float, end: float) -> Row:
         "disk busy": (last["disk"][0] - first["disk"][0]) / 1000 / length,
         "a task waits for a processor": (last["stalled"][0] - first["stalled"][0]) / 1e6 / length,
         "sent, MB/s": (last["sent"].get("eth0", 0) - first["sent"].get("eth0", 0)) / 1e6 / length,
-        "received, MB/s": (last.get("received", {}).get("eth0", 0) - first.get("received", {}).get("eth0", 0)) / 1e6 / length,
+        "received, MB/s": (received(last) - received(first)) / 1e6 / length,
         "read, MB/s": (last["disk"][1] - first["disk"][1]) * 512 / 1e6 / length,
         "written, MB/s": (last["disk"][2] - first["disk"][2]) * 512 / 1e6 / length,
     }

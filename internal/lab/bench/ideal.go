@@ -35,21 +35,21 @@ func (r *run) findWarmTimes(ctx context.Context, shape model.Shape) (err error) 
 		samples = append(samples, sample)
 	}
 	r.checkAnswersOf(s)
-	r.warmTimes = medianWork(samples)
+	r.warmTimes = workTimes(samples, func(s []Millis) Millis { return spread(s).P50 })
 	return nil
 }
 
-// medianWork returns the guests' median time before their holds, for each kind of request.
-func medianWork(samples []Sample) map[string]Millis {
+// workTimes picks, for each kind of request, one of the guests' times before their holds.
+func workTimes(samples []Sample, pick func([]Millis) Millis) map[string]Millis {
 	times := map[string][]Millis{}
 	for _, s := range samples {
 		times[s.kind()] = append(times[s.kind()], s.Timing["actor"]-s.Stalled)
 	}
-	medians := map[string]Millis{}
+	picked := map[string]Millis{}
 	for kind, took := range times {
-		medians[kind] = spread(took).P50
+		picked[kind] = pick(took)
 	}
-	return medians
+	return picked
 }
 
 // idealJob is a request on a worker whose wakes are free.

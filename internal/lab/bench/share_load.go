@@ -249,8 +249,9 @@ func (c SharedCrowd) Merge(l Load, clients []*Played) []Phase {
 		marks = append(marks, usage{counters: []map[string]float64{total}})
 	}
 	r := &run{target: &target{workers: c.Workers}}
-	if c.RealSize { // The floor takes its guests' times from the requests that found their actors running.
-		r.warmTimes = medianWork(slices.DeleteFunc(slices.Clone(samples), func(s Sample) bool { return s.From != "running" }))
+	if c.RealSize {
+		// Even a running actor of this size waits for pages. So the floor takes the quickest request of each kind for a warm one.
+		r.warmTimes = workTimes(slices.DeleteFunc(slices.Clone(samples), func(s Sample) bool { return s.Error != "" }), slices.Min)
 		setFloors(samples, c.Workers, r.warmTimes)
 	}
 	return r.sumUp(l.Start, l.stretches(), samples, marks)

@@ -132,12 +132,13 @@ func (res *Result) addLoad(n int, records []*record, use *bench.Table) {
 	res.judgeHistory(n, load, records)
 }
 
-// withTargets returns the load of some records, in which each fault names the machine that it did strike.
+// withTargets returns the load of some records, in which each fault has the machine that it did strike, and the time.
 func withTargets(records []*record) bench.Load {
 	load := *records[0].Load
 	load.Parts = slices.Clone(load.Parts)
 	for i := range load.Parts {
 		if f, found := faultIn(records, load, i); found {
+			load.Parts[i].After = load.Start.Add(f.Start).Sub(load.StartOf(i))
 			load.Parts[i].Node = f.Target
 			load.Parts[i].Router = cmp.Or(f.Routers...)
 		}
