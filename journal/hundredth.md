@@ -19,3 +19,6 @@ The machines that we can borrow have 24 GiB of free disk each, so the disks deci
 
 A rehearsal on 13 machines comes first, with three servers that each have their full share. One machine cannot show a power loss,
 nor how fast the disks fill and the links carry when a worker has 37 actors of this size.
+
+The rehearsal missed the target by far, and left one more question for the run: how much of the time is the wakes' own, and how much comes of having one worker on each node?
+So after the planned loads, the same cluster plays the steady traffic once more, with other flags for its nodes.

@@ -20,7 +20,7 @@ const (
 
 const (
 	// hundredthWakeShare is the share of requests that do not find their actor running.
-	hundredthWakeShare = 0.9
+	hundredthWakeShare = 0.83
 	// workerMemory is what the example in docs/deploy.md gives a worker. The cache is small, since the store needs the disk.
 	workerMemory, workerCache = 3 << 30, 2 << 30
 	// compression is how many times smaller an actor is in the store.
