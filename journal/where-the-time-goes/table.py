@@ -80,8 +80,7 @@ def print_requests(name: str, requests: list[Row]) -> None:
 
 
 def rung_of(request: Row) -> str:
-    from_packs = request["woke_from"] in ("disk", "remote")
-    return str(request["woke_from"]) + (", near" if request.get("near") else ", far") * from_packs
+    return str(request["woke_from"]) + (", near" if request.get("near") else ", far")
 
 
 def print_kinds(served: list[Row]) -> None:
