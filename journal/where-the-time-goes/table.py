@@ -85,9 +85,11 @@ def rung_of(request: Row) -> str:
 
 def print_kinds(served: list[Row]) -> None:
     """Splits a phase of the real size by rung, by kind of actor, and by both. The requests are in the order of their latency."""
-    for key in (rung_of, lambda r: r["guest"], lambda r: f"{rung_of(r)}; {r['guest']}"):
-        for kind in sorted(set(map(key, served))):
-            own = [r for r in served if key(r) == kind]
+    for form in ("{rung}", "{guest}", "{rung}; {guest}"):
+        kinds = collections.defaultdict(list)
+        for r in served:
+            kinds[form.format(rung=rung_of(r), guest=r["guest"])].append(r)
+        for kind, own in sorted(kinds.items()):
             times = [r["latency_ms"] for r in own]
             print(f"  {kind}: {len(own)} requests, p50 {at_share(times, 0.5):.0f}, p90 {at_share(times, 0.9):.0f},",
                   f"p99 {at_share(times, 0.99):.0f}, {sum(t >= 500 for t in times)} of 500 ms or more")
