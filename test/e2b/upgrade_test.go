@@ -54,8 +54,12 @@ func TestLongCommandsOutlastARollToTheNextFormat(t *testing.T) {
 	})
 	installer := httptest.NewServer(mux)
 	defer installer.Close()
+	var nodeRouters []string
+	for _, p := range info.Role(localcluster.RoleNode) {
+		nodeRouters = append(nodeRouters, p.Router)
+	}
 	env = append(env, "E2B_API_URL="+info.Routers[0], "E2B_SANDBOX_URL="+info.Routers[0], "E2B_API_KEY="+info.Token,
-		"ROUTERS="+strings.Join(info.Routers, " "), "INSTALL="+installer.URL)
+		"ROUTERS="+strings.Join(info.Routers, " "), "NODE_ROUTERS="+strings.Join(nodeRouters, " "), "INSTALL="+installer.URL)
 
 	rig.Check(t, run(rig.Program, "template", "create", "offline", "--rootfs", rig.Rootfs, "--agent"))
 	rig.Check(t, run("../../build/node", "upgrade.test.mjs"))

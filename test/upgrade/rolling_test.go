@@ -29,7 +29,7 @@ import (
 const nextFormat = actor.Format + 1
 
 // Four machines go to the next release, with a kill halfway. They all go back, and forward again, and then the format is raised.
-// The load goes through two lone routers, which replace themselves on the way.
+// The load goes through the nodes' own routers, and through two lone ones, which replace themselves on the way.
 func TestAClusterRollsToTheNextFormatUnderLoad(t *testing.T) {
 	t.Parallel()
 	old, next := rig.Program, rig.InstallNext(t)
@@ -54,11 +54,11 @@ func TestAClusterRollsToTheNextFormatUnderLoad(t *testing.T) {
 		replaceRouters(next),
 		roll(next, 3, 4),
 		[]faults.UpgradeStep{faults.Operate(checkUnfinished)},
-		roll(old, 4, 3, 2, 1),
+		roll(old, 4, 3),
 		replaceRouters(old),
-		roll(next, 3, 2),
+		roll(old, 2, 1),
 		replaceRouters(next),
-		roll(next, 1, 4),
+		roll(next, 1, 2, 3, 4),
 		[]faults.UpgradeStep{faults.Operate(finish), faults.Kill(1)},
 	)...)
 	dir, err := os.MkdirTemp("", "torpor-upgrade-")

@@ -80,6 +80,9 @@ func (i Info) Doors() []Process {
 	return i.Role(RoleNode)
 }
 
+// APIs returns every process that serves clients: those that only route, and then the nodes.
+func (i Info) APIs() []Process { return slices.Concat(i.Role(RoleRouter), i.Role(RoleNode)) }
+
 // IsCopyIn reports whether i, which was read from dir, describes the processes of another folder.
 // A folder that has been renamed under its cluster is told from a copy by its locks.
 //

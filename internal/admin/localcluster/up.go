@@ -223,7 +223,7 @@ func (r *run) start(ctx context.Context, token string) error {
 	if err := r.startRole(starting, RoleRouter); err != nil {
 		return err
 	}
-	for _, p := range slices.Concat(info.Role(RoleNode), info.Role(RoleRouter)) {
+	for _, p := range info.APIs() {
 		if err := r.await(starting, p, func() bool { return countNodes(starting, p, token) == r.Nodes }); err != nil {
 			return err
 		}

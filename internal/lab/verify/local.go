@@ -87,7 +87,10 @@ func withCluster(ctx context.Context, cfg Config, scenario faults.Scenario, test
 	}
 
 	info := running.Info()
-	target := Target{Routers: info.Routers, Token: info.Token, Witness: net.JoinHostPort(info.Host, "0"), Skew: 250 * time.Millisecond}
+	target := Target{Token: info.Token, Witness: net.JoinHostPort(info.Host, "0"), Skew: 250 * time.Millisecond}
+	for _, p := range info.APIs() {
+		target.Routers = append(target.Routers, p.Router)
+	}
 	cfg.ladder = scenario.Ladder
 	cfg.pairBallast = pairBallast
 	if scenario.LargePairs {

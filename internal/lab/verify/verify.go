@@ -38,7 +38,7 @@ const pairBallast = 80
 
 // Config describes a run.
 type Config struct {
-	// LoneRouters is how many processes of a local cluster only route. The load then goes through those.
+	// LoneRouters is how many processes of a local cluster only route. The load goes through those as well as the nodes.
 	LoneRouters int
 	// BeforeLoad, if it is set, is given a local cluster as soon as that serves.
 	BeforeLoad func(context.Context, *localcluster.Running) error

@@ -337,18 +337,18 @@ func (in *Injector) heal(ctx context.Context, active []*activeFault) (err error)
 func (in *Injector) awaitNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	routers := in.Cluster.Info().Routers
-	for i, router := range routers {
-		c := in.Cluster.Client(i)
+	info := in.Cluster.Info()
+	for _, p := range info.APIs() {
+		c := p.Client(info.Token)
 		defer c.HTTP.CloseIdleConnections()
 		for {
 			nodes, err := c.Nodes(ctx)
-			if len(nodes) == len(in.Cluster.Info().Role(localcluster.RoleNode)) {
+			if len(nodes) == len(info.Role(localcluster.RoleNode)) {
 				break
 			}
 			wait.Sleep(ctx, 100*time.Millisecond)
 			if ctx.Err() != nil {
-				return fmt.Errorf("%w: %s lists the nodes %v (error: %v)", checker.ErrRecovery, router, nodes, err)
+				return fmt.Errorf("%w: %s lists the nodes %v (error: %v)", checker.ErrRecovery, p.Router, nodes, err)
 			}
 		}
 	}
