@@ -127,6 +127,16 @@ func (r *role) joinLocalCluster() {
 	}
 }
 
+// isListedAlive reports whether the process that cluster.json has under this one's name runs.
+func (r *role) isListedAlive() bool {
+	if r.clusterDir == "" {
+		return false
+	}
+	info, err := localcluster.Read(r.clusterDir)
+	p, ok := info.Process(r.name)
+	return err == nil && ok && p.Alive()
+}
+
 func (r *role) startTracing(ctx context.Context) (stop func(), _ error) {
 	if r.clusterDir != "" {
 		if err := localcluster.RecallOTel(r.clusterDir); err != nil {

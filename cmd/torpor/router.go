@@ -65,6 +65,9 @@ SIGINT or SIGTERM stops it, with 30 s for streams.`,
 		if err := role.beginWithoutFolder(); err != nil {
 			return err
 		}
+		if !role.isListedAlive() { // Otherwise this is a successor or a mistake, and takes that one's place only if it comes to serve.
+			role.joinLocalCluster()
+		}
 		if secretInEnv { // A router's only child is its successor.
 			os.Setenv("TORPOR_SECRET", secret)
 		}

@@ -31,6 +31,8 @@ const (
 	askNodesEvery = 20 * time.Millisecond
 	// askNodeTimeout is how long a node has for a question that needs no work.
 	askNodeTimeout = time.Second
+	// firstDialTimeout is how long the first node has to open a tunnel. It doubles, so a frozen node costs little, and slow ones get time.
+	firstDialTimeout = 500 * time.Millisecond
 	// quietConnection is how long a connection must have been idle before a router that has been replaced closes it.
 	quietConnection = 10 * time.Second
 	// routerEngineMemory is for the few checkpoints that a router opens.
@@ -219,10 +221,14 @@ func (r *loneRouter) askNodes(ctx context.Context, ask func(actor.Node) error) e
 
 // dialNode is api.Config.DialNode.
 func (r *loneRouter) dialNode(ctx context.Context) (conn net.Conn, _ error) {
+	timeout := firstDialTimeout
 	err := r.askNodes(ctx, func(n actor.Node) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, max(askNodeTimeout, r.Lease/2))
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		conn, err = r.dialer.Tunnel(ctx, n.Addr)
+		if ctx.Err() != nil {
+			timeout = min(2*timeout, r.Lease/2)
+		}
 		return err
 	})
 	return conn, err

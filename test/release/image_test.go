@@ -1,6 +1,7 @@
 package release
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,11 +19,11 @@ import (
 // runImage has umoci unpack an image, and runc run it twice on one volume. An actor must sleep through the gap.
 // The container has this test's network, which has no route out.
 func runImage(t *testing.T, archive string) {
-	dir, name := rig.TempDir(t), fmt.Sprint("torpor-", os.Getpid())
+	dir, name := rig.TempDir(t), "torpor-"+rand.Text()
 	must(t, dir, `mkdir layout data; tar -C layout -xf `+archive+`
 		umoci unpack --image "layout:$(umoci ls --layout layout)" bundle; rm -r layout`)
 	data := filepath.Join(dir, "data")
-	makePrivileged(t, filepath.Join(dir, "bundle", "config.json"), data)
+	makePrivileged(t, filepath.Join(dir, "bundle", "config.json"), data, name)
 	runc := "runc --root " + filepath.Join(dir, "runc")
 	t.Cleanup(func() { _, _ = shell(t, "/", runc+" delete --force "+name) })
 
@@ -36,11 +37,11 @@ func runImage(t *testing.T, archive string) {
 			if len(ended) > 0 {
 				t.Fatalf("the container has ended: %v: %s", <-ended, must(t, dir, "cat log"))
 			}
-			_, err := localcluster.Read(data)
+			_, err := localcluster.Read(filepath.Join(data, name))
 			return err
 		})
-		out := must(t, dir, fmt.Sprintf(`%s exec %s sh -ec 'eval "$(torpor env --dir /var/lib/torpor)"; eval "$0"' '%s'`,
-			runc, name, strings.ReplaceAll(script, "'", `'\''`)))
+		out := must(t, dir, fmt.Sprintf(`%s exec %s sh -ec 'eval "$(torpor env --dir /var/lib/torpor/%s)"; eval "$0"' '%s'`,
+			runc, name, name, strings.ReplaceAll(script, "'", `'\''`)))
 		must(t, dir, runc+" kill "+name+" TERM")
 		if err := <-ended; err != nil {
 			t.Fatalf("the container did not stop cleanly: %v: %s", err, must(t, dir, "cat log"))
@@ -55,7 +56,8 @@ func runImage(t *testing.T, archive string) {
 }
 
 // makePrivileged gives a bundle what docs/deploy.md asks for: --privileged, the host's /dev and network, and a volume.
-func makePrivileged(t *testing.T, path, volume string) {
+// The cluster gets a folder of its own in that, since another run of this test may share the machine.
+func makePrivileged(t *testing.T, path, volume, folder string) {
 	type object = map[string]any
 	var spec object
 	text, err := os.ReadFile(path)
@@ -67,7 +69,10 @@ func makePrivileged(t *testing.T, path, volume string) {
 	process["terminal"], process["noNewPrivileges"] = false, false
 	process["capabilities"] = object{"bounding": all, "effective": all, "permitted": all}
 	delete(process, "rlimits")
-	process["args"] = append(process["args"].([]any), "--port", "0", "--lease", "1m", "--node-memory", "2GiB", rig.DenyEgress)
+	command := process["args"].([]any)
+	rig.Equal(t, "the end of the image's command", fmt.Sprint(command[len(command)-3:]), "[up --dir /var/lib/torpor]")
+	command[len(command)-1] = "/var/lib/torpor/" + folder
+	process["args"] = append(command, "--port", "0", "--lease", "1m", "--node-memory", "2GiB", rig.DenyEgress)
 	spec["linux"] = object{
 		"namespaces": []object{{"type": "pid"}, {"type": "mount"}, {"type": "ipc"}, {"type": "uts"}},
 		"resources":  object{"devices": []object{{"allow": true, "access": "rwm"}}},

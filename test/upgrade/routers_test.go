@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -102,9 +103,28 @@ func TestALoneRouterServesAllThatANodeDoes(t *testing.T) {
 	c.ok("POST", "/v1/actors/c/resume?node=node-2", "", nil)
 	want := c.notes("a")
 	c.torpor("actor", "pause", "a", "--wait", "2m")
+	checkFrozenNodeIsPassedOver(c, "node-2")
 	rig.Check(t, c.Signal("node-2", syscall.SIGKILL))
 	poll.Eventually(t, func() error { return c.call("POST", guest("c", "/log"), "").Err() })
 	rig.Equal(t, "the actor of a killed node", c.notes("c"), want)
+}
+
+// checkFrozenNodeIsPassedOver makes calls that need a node. Each picks one at random, and waits for less than half a lease.
+func checkFrozenNodeIsPassedOver(c *cluster, node string) {
+	rig.Check(c.t, c.Signal(node, syscall.SIGSTOP))
+	var calls sync.WaitGroup
+	for range 10 {
+		calls.Go(func() {
+			resp, err := c.Client(0).Do(c.t.Context(), "POST", "/v1/actors/nobody/export", rig.Header("Torpor-Wait: 29s"), nil)
+			if err == nil {
+				err = resp.Err()
+			}
+			if client.Code(err) != client.NotFound {
+				c.t.Errorf("an export of no actor, beside a frozen node: %v", err)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 // checkTenantAt shows that a tenant's copy of a template, its quota and its token's end hold at a router.
@@ -187,4 +207,33 @@ func TestALoneRouterIsReplacedUnderItsClients(t *testing.T) {
 	clients.Wait()
 	rig.Check(t, c.Stop())
 	rig.Equal(t, "whether a router is left", second.Alive() || third.Alive(), false)
+}
+
+func TestALoneRouterIsInClusterJSONBeforeItServes(t *testing.T) {
+	t.Parallel()
+	c := &cluster{t: t}
+	c.Options = localcluster.Options{Program: rig.Program, Nodes: 1, Args: append([]string{"--routers", "1", "--store", rig.TempDir(t)}, args...)}
+	c.Start(t)
+	ctx := rig.Context(t, 2*rig.Patience)
+	router, _ := c.Info().Process("router-1")
+	again := func() *exec.Cmd { return exec.CommandContext(ctx, router.Argv[0], router.Argv[1:]...) }
+
+	out, _ := again().CombinedOutput()
+	rig.Check(t, has(string(out), "address already in use"))
+	listed, _ := c.Info().Process("router-1")
+	rig.Equal(t, "the pid after a start by mistake", listed.PID, router.PID)
+
+	rig.Check(t, errors.Join(router.Signal(syscall.SIGKILL), router.Wait(ctx)))
+	for _, member := range c.Info().Role(localcluster.RoleRegistry) {
+		rig.Check(t, member.Signal(syscall.SIGSTOP)) // The cluster's stop thaws them.
+	}
+	waiting := again()
+	rig.Check(t, waiting.Start())
+	go waiting.Wait()
+	poll.Eventually(t, func() error {
+		if listed, _ := c.Info().Process("router-1"); listed.PID != waiting.Process.Pid {
+			return errors.New("cluster.json still has the pid of the killed router")
+		}
+		return nil
+	})
 }
