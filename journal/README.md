@@ -194,6 +194,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [order-and-stops-review](order-and-stops-review.md): what a second reader found in order by refusal, and in stops.
 - [drain](drain.md): restarting nodes in turn with no loss, and failover when the registry's leader dies too.
 - [lone-routers](lone-routers.md): a router with no lease or folder, under which nodes restart, and which replaces itself.
+- [breaking-lone-routers](breaking-lone-routers.md): trying to break lone routers and the new clients, and what the rolling tests had lost.
 - [rolling-upgrades](rolling-upgrades.md): writing the cluster's format and not the program's, and protobuf between nodes.
 - [waiting](waiting.md): giving up the worker in the middle of a request, time slices, and leaving a node between two outbound calls.
 - [agents](agents.md): measuring a real coding agent inside each actor, batching a model's words, and saving less often while they come.

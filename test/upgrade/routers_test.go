@@ -115,12 +115,12 @@ func checkFrozenNodeIsPassedOver(c *cluster, node string) {
 	var calls sync.WaitGroup
 	for range 10 {
 		calls.Go(func() {
-			resp, err := c.Client(0).Do(c.t.Context(), "POST", "/v1/actors/nobody/export", rig.Header("Torpor-Wait: 29s"), nil)
+			resp, err := c.Client(0).Do(c.t.Context(), "POST", "/v1/actors/nobody/rewind", rig.Header("Torpor-Wait: 29s"), nil)
 			if err == nil {
 				err = resp.Err()
 			}
-			if client.Code(err) != client.NotFound {
-				c.t.Errorf("an export of no actor, beside a frozen node: %v", err)
+			if client.Code(err) != client.BadRequest {
+				c.t.Errorf("a rewind with no body, beside a frozen node: %v", err)
 			}
 		})
 	}
@@ -212,7 +212,8 @@ func TestALoneRouterIsReplacedUnderItsClients(t *testing.T) {
 func TestALoneRouterIsInClusterJSONBeforeItServes(t *testing.T) {
 	t.Parallel()
 	c := &cluster{t: t}
-	c.Options = localcluster.Options{Program: rig.Program, Nodes: 1, Args: append([]string{"--routers", "1", "--store", rig.TempDir(t)}, args...)}
+	flags := []string{"--routers", "1", "--store", rig.TempDir(t)}
+	c.Options = localcluster.Options{Program: rig.Program, Nodes: 1, Args: append(flags, args...)}
 	c.Start(t)
 	ctx := rig.Context(t, 2*rig.Patience)
 	router, _ := c.Info().Process("router-1")
