@@ -111,3 +111,8 @@ A timeout would also have ended the sweeps of a machine that is only slow.
   Both runs that decoded on up to 31 processors had the higher p50 there, in a dozen wakes each. Such a wake overlaps the next actor's sweep, so the bound is 16 again.
 - A real heap's faults take 0.6 ms each, and its sweep is short on many processors. So the rule begins that sweep about twice as late as it should.
 - Far sweeps are [as they were](far-sweeps.md), but a link must now carry 2 Gbit/s for them, where 1 did. At 1 Gbit/s they had gained nothing.
+
+## A test that counted on waste
+
+`TestBenchCapsTheStore` wanted a cold wake to fetch at least the 4,018,072 bytes that a request touches. With a file's end stored beside it, one fetched 3,962,345.
+Six of the touched files are overwritten unread, so only their neighbours' bytes had made up the difference. The test now wants all that a request reads.

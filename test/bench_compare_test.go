@@ -9,6 +9,7 @@ import (
 
 	nouns "github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/lab/bench"
+	"github.com/torpor-dev/torpor/internal/lab/bench/model"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -82,8 +83,10 @@ func TestBenchCapsTheStore(t *testing.T) {
 	t.Parallel()
 	report := runBench(t, nil, "storm", "--nodes=3", "--workers=1", "--per-worker=1", "--scale=0.01", "--duration=4s", "--store-rate=40",
 		"--", "--node-memory=512MiB", "--lease=1m")
+	// A request reads all that it touches, but for the files that it overwrites.
+	read := report.Touched - int64(model.Small.EditFiles*model.Small.FileBytes)
 	// However slow this machine is, the store sends something and no more than the cap, give or take a bucket.
-	if c := report.Capped; c.Busy <= 0 || c.Busy > 1.1 || c.Share <= 0 || c.Demand <= 1 || c.WakeBytes < report.Touched {
+	if c := report.Capped; c.Busy <= 0 || c.Busy > 1.1 || c.Share <= 0 || c.Demand <= 1 || c.WakeBytes < read {
 		t.Errorf("got %+v", c)
 	}
 }
