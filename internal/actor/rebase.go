@@ -60,7 +60,7 @@ func CleanKept(paths []string) ([]string, error) {
 			return nil, Errorf(BadRequest, "a path to keep must be absolute, and have at most %d bytes: %.80q", maxKeptLength, given)
 		}
 		p := path.Clean(given)
-		if p == "/" || isWithinAny(p, notKeepable) {
+		if p == "/" || IsWithinAny(p, notKeepable) {
 			return nil, Errorf(BadRequest, "%.80q cannot be kept: name the folders that have the actor's own files", given)
 		}
 		clean = append(clean, p)
@@ -68,13 +68,14 @@ func CleanKept(paths []string) ([]string, error) {
 	slices.Sort(clean)
 	var kept []string
 	for _, p := range clean {
-		if !isWithinAny(p, kept) {
+		if !IsWithinAny(p, kept) {
 			kept = append(kept, p)
 		}
 	}
 	return kept, nil
 }
 
-func isWithinAny(p string, folders []string) bool {
+// IsWithinAny reports whether a clean path is one of some folders, or is below one.
+func IsWithinAny(p string, folders []string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(p+"/", folder+"/") })
 }

@@ -22,8 +22,8 @@ func idOfUser(value []byte) actor.ID { return actor.ID(bytes.TrimPrefix(value, [
 
 func hasLeftFamily(rec actor.Record) bool { return familyOf(rec.TemplateFamily()) != familyOf(rec.UID) }
 
-// PlanRebase returns the template of a name, as the actor would get it. The error may be a *CopyNeeded.
-func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name string) (actor.Onto, error) {
+// PlanRebase returns the template of a name, as the actor would get it. snapshot names the way back. The error may be a *CopyNeeded.
+func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name, snapshot string) (actor.Onto, error) {
 	t, err := ts.ParentFor(ctx, string(rec.ID), name, actor.UID{})
 	if err != nil {
 		return actor.Onto{}, err
@@ -31,9 +31,13 @@ func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name strin
 	if t.Snapshot || t.Replaced && !t.Copy || actor.IsBuilders(t.Name) {
 		return actor.Onto{}, actor.Errorf(actor.Conflict, "%q is a snapshot, an earlier build or a step of one: make a template of it", name)
 	}
-	accounts, err := ts.r.Tenants().Owning(ctx, rec.ID)
+	accounts, err := ts.r.Tenants().Owning(ctx, rec.ID, actor.ID(snapshot))
 	if err != nil {
 		return actor.Onto{}, err
+	}
+	if other := accounts.OfTemplate(snapshot); other.ID != accounts.Of(rec.ID).ID {
+		return actor.Onto{}, actor.Errorf(actor.Conflict, "tenant %q would own this actor's snapshot, %q: "+
+			"fork the actor to another id, and move the fork", other.Name, snapshot)
 	}
 	onto := actor.Onto{Template: t.Name, UID: t.UID, TemplateDisk: t.Disk, LeastDisk: t.Disk}
 	return onto, accounts.checkCeiling(ctx, onto.Apply(rec), t)

@@ -38,6 +38,7 @@ func (s *server) planRebase(r *http.Request, req *router.Request, key string) er
 		return err
 	}
 	req.Reboot.Key = actor.RebootKey(key + "\x00onto " + template)
+	snapshot := actor.SnapshotBefore(req.ID, req.Reboot.Key)
 	err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
 		rec, err := s.record(r)
 		if err != nil {
@@ -48,11 +49,11 @@ func (s *server) planRebase(r *http.Request, req *router.Request, key string) er
 			return err // The router answers a repeat from the record.
 		}
 		return s.withTemplate(r, template, func(r *http.Request) (err error) {
-			req.Reboot.Onto, err = s.Registry.Templates().PlanRebase(r.Context(), rec, template)
+			req.Reboot.Onto, err = s.Registry.Templates().PlanRebase(r.Context(), rec, template, snapshot)
 			return err
 		})
 	})(nil, r)
 	req.Reboot.Onto.Keep = keep
-	req.Reboot.Onto.Snapshot = actor.SnapshotBefore(req.ID, req.Reboot.Key)
+	req.Reboot.Onto.Snapshot = snapshot
 	return err
 }

@@ -59,6 +59,8 @@ type Runtime struct {
 	Loans lending.Pool
 
 	processors cgroup.BusyMeter
+	trials     chan struct{} // trials has a value for each trial of a rebase that is running.
+	trialsOnce sync.Once
 }
 
 // Start implements node.Runtime.

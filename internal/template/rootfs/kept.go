@@ -9,34 +9,81 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
+	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/tarstream"
 )
 
 // WriteKept writes some paths below a guest's root folder as a tar, in which each takes the place of whatever has its name.
-// It is Conflict if one is missing, unless that is among the optional ones.
+// It is Conflict if one cannot be kept, unless that is among the optional ones and is missing.
 //
 // Preconditions: nothing there can change. The paths are absolute and clean, and none is within another.
 func WriteKept(ctx context.Context, w io.Writer, folder string, paths, optional []string) error {
 	out := tar.NewWriter(w)
 	links := hardLinks{}
-	for i, name := range append(paths[:len(paths):len(paths)], optional...) {
+	for i, name := range slices.Concat(paths, optional) {
 		err := checkWayTo(folder, name)
+		if err == nil {
+			err = checkLink(folder, name, paths)
+		}
 		if err != nil && i >= len(paths) {
 			continue
 		}
 		if err != nil {
 			return actor.Errorf(actor.Conflict, "%.200q cannot be kept, since %.300v", name, err)
 		}
-		if err := out.WriteHeader(tarstream.RemoveName.Of(name)); err != nil {
-			return err
+		err = writeFolderIfMissing(out, folder, path.Dir(name))
+		if err == nil {
+			err = out.WriteHeader(tarstream.RemoveName.Of(name))
 		}
-		if err := links.writeTree(ctx, out, folder, name); err != nil {
+		if err == nil {
+			err = links.writeTree(ctx, out, folder, name)
+		}
+		if errors.Is(err, syscall.ENAMETOOLONG) {
+			return actor.Errorf(actor.Conflict, "%.200q cannot be kept, since a path below it has over 4,000 bytes", name)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return out.Close()
+}
+
+// writeFolderIfMissing writes a folder and those above it, so that any which the other side lacks gets its owner and mode.
+func writeFolderIfMissing(out *tar.Writer, folder, name string) error {
+	if name == "/" {
+		return nil
+	}
+	if err := writeFolderIfMissing(out, folder, path.Dir(name)); err != nil {
+		return err
+	}
+	info, err := os.Lstat(folder + name)
+	if err != nil {
+		return err
+	}
+	h, err := header(folder+name, info)
+	if err != nil {
+		return err
+	}
+	h.Name = tarstream.IfMissing(name)
+	return out.WriteHeader(h)
+}
+
+// checkLink refuses a name that is a symlink, unless what it leads to is kept too. Whoever names such a path means its contents.
+func checkLink(folder, name string, kept []string) error {
+	target, err := os.Readlink(folder + name)
+	if err != nil {
+		return nil
+	}
+	if !path.IsAbs(target) {
+		target = path.Join(path.Dir(name), target)
+	}
+	if actor.IsWithinAny(path.Clean(target), kept) {
+		return nil
+	}
+	return fmt.Errorf("it is only a link: keep %.200q too", target)
 }
 
 // checkWayTo returns an error unless a name exists, and only folders lead to it. A guest's symlink could lead to the host's files.

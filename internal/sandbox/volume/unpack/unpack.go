@@ -164,7 +164,11 @@ func (u *unpacker) create(h *tar.Header, data io.Reader) error {
 	case tar.TypeLink:
 		return u.link(p, h.Linkname)
 	case tar.TypeChar, tar.TypeBlock:
-		return nil
+		if h.Typeflag == tar.TypeBlock || h.Devmajor != 0 || h.Devminor != 0 {
+			return nil
+		}
+		// This is an overlay's whiteout. Without it, the file that it hides would come back.
+		err = p.replace(func() error { return unix.Mknodat(p.dir, p.name, unix.S_IFCHR, 0) })
 	default:
 		return fmt.Errorf("unknown type %q: %w", h.Typeflag, unix.EINVAL)
 	}
