@@ -155,6 +155,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [breaking-new-code](breaking-new-code.md): trying to break what was new after 2e0e3233.
 - [breaking-the-log](breaking-the-log.md): an attempt to break the log and held sleepers.
 - [breaking-backups](breaking-backups.md): trying to break backups, rewinds and exports.
+- [breaking-rebase](breaking-rebase.md): trying to break the move to another template, and images' shared layers.
 - [breaking-containers](breaking-containers.md): trying to break privileged guests, Docker and mounted buckets.
 - [breaking-e2b](breaking-e2b.md): a second tester tries E2B's filter, long ids, interpreter and logs.
 - [breaking-previews](breaking-previews.md): a second tester tries previews, retentions, mapped names and idempotency keys.

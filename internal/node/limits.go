@@ -56,7 +56,11 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 	if req.Record.Revision < a.inc.limitsRevision {
 		return &peer.TurnedBack{Reason: peer.Stale, Detail: "the limits kept changing"}
 	}
-	step, err := ownership.SetLimits(a.inc.rec, req.Limits)
+	change := req.Limits
+	if a.inc.rec.TemplateUID != (actor.UID{}) { // It may have had another template when the change was planned.
+		change.Template = a.inc.spec.Limits()
+	}
+	step, err := ownership.SetLimits(a.inc.rec, change)
 	if err != nil {
 		return err
 	}

@@ -12,14 +12,19 @@ import (
 
 // limitAsleep changes the limits of an actor that no node holds.
 func (rr *routedRequest) limitAsleep(ctx, untilDeadline context.Context, rec actor.Record) (nextStep, error) {
-	if rec.Head.Root.IsZero() && rr.Limits.To.Memory != 0 { // The actor will start from its template's memory.
+	rebased := rec.TemplateUID != actor.UID{}
+	startsFromTemplate := rec.Head.Root.IsZero() && rr.Limits.To.Memory != 0 // The actor will have its template's memory.
+	if rebased || startsFromTemplate {
 		t, err := rr.router.cfg.Registry.TemplateOf(untilDeadline, rec)
 		if err != nil { // If the actor has been deleted, the next plan finds that out.
 			rr.obstacle = "the registry did not answer"
 			_ = wait.Sleep(untilDeadline, pollEvery)
 			return planAgain, nil
 		}
-		if err := rr.Limits.CheckLasting(rec.Limits, t.Lasting); err != nil {
+		if rebased { // It may have had another template when the change was planned.
+			rr.Limits.Template = t.Limits()
+		}
+		if err := rr.Limits.CheckLasting(rec.Limits, t.Lasting); err != nil && startsFromTemplate {
 			return finished, err
 		}
 	}

@@ -44,3 +44,13 @@ The scenarios now spill little. `TestDamage`, the tests of a full store and the 
 ## Cost
 
 A cut past half of the RAM pays for S2, and the upload for its decoding. Both are cheaper than the encryption, the parity and the two trips of a spill, but the first quarter or so of such pages would not have spilled.
+
+## Review
+
+A second reader found no fault, by reading alone.
+
+- A compressed page has at most 3,072 bytes, so its length cannot be taken for a raw one's. Each page is copied out of the scratch buffer.
+- Holding and releasing both count a page's capacity, so the sums return to zero. A failed spill releases its slots before the pages are copied.
+- The claims on a full store, an import's limit and the gauge still get the guest's size, and only `Resident` gets the smaller one.
+- The pool does not count the 100 bytes or so that keep track of each page. For pages that shrink to nothing, those can exceed its limit, but spilled pages had them too.
+- A guest that reads an unsaved, compressed page of its disk pays for a decoding and 4 KiB of garbage each time. That has not been timed.

@@ -24,3 +24,12 @@ The rebuild's error said only to start the members, which were running. It now g
 ## Cost
 
 None to the product.
+
+## Review
+
+A second reader finds both scripts as strict as before. No check, limit or workload has changed, and the scene of an old registry that serves is now reached more surely.
+
+- The order of the three stops does not matter. No member goes on until all are copied, so none can have witnessed more of another than that one's copy has.
+- The registry is now away for the whole copy, so a slow disk could cost the nodes their leases. With 15 s of delay put into the copy, `collect` and the script of old state each passed once.
+- The three tests that use it passed three times each on two cores beside four busy loops, which ended during the third round. The slowest took 90 s of its 300.
+- The scripts' fixed sleeps remain. On a slow machine they can miss the scene and pass, as before. The wait of 10 s for the durable write is the likeliest cause of a failure by chance, and none was seen.

@@ -69,7 +69,8 @@ func TestARebaseKeepsAnActorsOwnAndOutlivesTheOldTemplate(t *testing.T) {
 	rig.Check(t, err)
 	own.runs("a", next)
 	a := s.show("a")
-	rig.Equal(t, "the actor", fmt.Sprint(a.Template, rebased.Started, a.Rollbacks, a.Lost), "nexttrue 1 []")
+	started := rebased.Started || strings.HasPrefix(rebased.Problem, "held for 10s") // The answer waits no longer, however busy the machine.
+	rig.Equal(t, "the actor", fmt.Sprint(a.Template, started, a.Rollbacks, a.Lost), "nexttrue 1 []")
 	rig.Equal(t, "the kept files", s.ask("a", "sh", describe+"; ls /gone 2>/dev/null").Output, files)
 	rig.Equal(t, "a repeat from before", own.note("a", "one").Header.Get("Torpor-Replayed"), "true")
 	rig.Equal(t, "whether its output is kept", strings.Contains(s.torpor("actor", "logs", "a"), "said"), true)
@@ -176,9 +177,17 @@ func TestARebaseThatIsRefusedChangesNothing(t *testing.T) {
 	rig.Equal(t, "a rebase onto a private template", client.Code(err), client.Forbidden)
 	_, err = s.api.ShareTemplate(t.Context(), small, client.Sharing{Shared: true})
 	rig.Check(t, err)
-	rebased, err := other.api.Rebase(t.Context(), theirs, small, "/tmp")
-	rig.Check(t, err)
-	rig.Equal(t, "whether the tenant's actor started", rebased.Started, true)
+	var rebased client.Rebooted
+	soon.Eventually(t, func() error { // An answer waits only 10 s for the start, and a repeat waits again.
+		resp, err := other.rebase(theirs, small, "once")
+		rig.Check(t, err)
+		rig.Check(t, resp.Err())
+		rig.Check(t, json.Unmarshal(resp.Body, &rebased))
+		if !rebased.Started {
+			return fmt.Errorf("the tenant's actor has not started: %s", rebased.Problem)
+		}
+		return nil
+	})
 	_, err = s.as(client.Scope{Prefix: theirs}).api.Rewind(t.Context(), theirs, rebased.Snapshot)
 	rig.Equal(t, "a way back by a lesser token", client.Code(err), client.Forbidden)
 }
