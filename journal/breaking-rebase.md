@@ -1,6 +1,9 @@
 # Breaking rebases
 
-2027-01-10. A tester who wrote none of [the rebase](rebase.md) read it, and then used it on clusters of one node.
+2027-01-10. Status: a record.
+
+A tester who wrote none of [the rebase](rebase.md) read it, and then used it on clusters of one node.
+No needed pack was lost. Eight faults were mended: one gave a tenant another's memory, and three dropped kept files without a word.
 
     sudo make test TESTS='-run "Rebase|ATrial|JudgedByTheTemplate" ./test/backup ./internal/node/instance ./internal/router'
 
@@ -16,7 +19,7 @@ Each is mended, and has a test that fails without the mend. In none were the old
 | Overlays' whiteouts were dropped. | A device 0:0 vanished, so a file that an overlay had deleted would come back. Two names for one whiteout made the call fail. | The unpacker makes them. A guest may too. |
 | The folders above a kept path became root's, with mode 755. | `/home/u` had been 5's, with 700. | One that the template lacks keeps its owner and mode. |
 | A path of over 4,096 bytes was tried without end. | One command took 69 s and began some 90 incarnations. | 409 at once. A trial's limit of ten minutes is final too, which no test reaches. |
-| Trials had no bound. | 14 rebases, whose commands take 300 MiB and 8 s each, all ended within 22 s on a node of 2 GiB and two workers. So their trials ran together. | Two at once, and a minute's wait at most. |
+| Trials had no bound. | 14 rebases, whose commands take 300 MiB and 8 s each, all ended within 22 s on a node of 2 GiB and two workers. So their trials ran together. | Two at once, and a minute's wait at most. On one core, ten of the 14 then ended in pairs, and four got 429 with their actors unchanged. |
 | A late change of limits could cut the disk short. | It carried the old template's limits, so 512 MiB passed as a growth of a disk that by then had 4 GiB. We found this by reading, and hit it only in the router's rig. | The step is judged by the template that the record has. |
 
 The copy takes no turn. Its pages are bounded as any unsaved ones are, and a turn would keep each actor of a fleet silent while the others copy.

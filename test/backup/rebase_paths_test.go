@@ -16,7 +16,8 @@ func TestARebaseKeepsOddFilesAndTheFoldersAboveThem(t *testing.T) {
 		touch .wh.file "$(printf 'a\n\377')"; truncate -s 100M sparse; mknod whiteout c 0 0; ln whiteout twin; ln -s home/user/work /link
 		python3 -c 'import os; os.setxattr("sparse", "user.a=b", b"\0\xff")'; echo made`)
 	rig.Equal(t, "the making of the files", made.Output, "made\n")
-	const describe = `stat -c '%u %g %a' /home/user; cd /link; ls -Als --full-time; python3 -c 'import os; print(os.getxattr("sparse", "user.a=b"))'`
+	const describe = `stat -c '%u %g %a' /home/user; cd /link; ls -Als --full-time
+		python3 -c 'import os; print(os.getxattr("sparse", "user.a=b"))'`
 	before := s.ask(id, "sh", describe).Output
 	_, err := s.api.Rebase(t.Context(), id, "probe", "/home/user/work", "/link")
 	rig.Check(t, err)
