@@ -17,7 +17,7 @@ No data was lost, and no answer was wrong. Each trial below ran once.
 | `TestSystemdAcceptsTheUnits` | Nothing. It skips only the new `ExecReload`, which is no command of ours. | Unchanged. |
 | `TestAReleaseInstallsAndRunsTheFirstExample` | Nothing. | The image's cluster has a path of its own: see below. |
 
-Both rolls passed in that form. The slowest plain calls of the first took over 11 s, at a load of 130.
+Both rolls passed twice in that form. Outside the kills, plain calls in the first had a p99 of 11.2 s, beside other clusters on the same cores, and then of 0.71 s.
 
 ## What broke
 
@@ -39,6 +39,7 @@ Both rolls passed in that form. The slowest plain calls of the first took over 1
 | SIGTERM of `up` under a client, with a router frozen | No process was left, and the actor had exactly the acknowledged requests. |
 | Five requests across a SIGHUP, behind a slow one | They kept their order, and the one with a wait of 2 s was refused at 2.0 s. |
 | An export and an import of 103 MiB, while the only node is frozen, stopped or killed | A stop let both finish. Otherwise the connection broke within 6 s, and no actor was made. |
+| A router that is started by hand, and TLS | It served, also after a SIGHUP. A wrong `--store`, and plain HTTP off loopback, were refused at the start. |
 | All members down, with a SIGHUP meanwhile | Calls were refused at their deadline. The old process served on, and the new one took over afterwards. |
 | All members emptied, and a rebuild | The router stopped at once, and never said that an actor does not exist. |
 | Python, TypeScript and `torpor mcp` on `base`, with a tenant's token. Four nodes were killed, and each router was killed, replaced, stopped and frozen | Of 759 commands that append to a file, none ran twice or vanished unreported. Each client told of three rollbacks, and of no other error. |
@@ -49,4 +50,4 @@ The first test of the frozen node sent ten exports at once. With the mend they a
 
 ## Not tried
 
-The unit under systemd, TLS at a lone router, the image under podman, and a machine that is really fresh. For that last one, the packages that were installed by hand were compared with those that `make test` installs.
+The unit under systemd, the image under podman, and a machine that is really fresh. For that last one, the packages that were installed by hand were compared with those that `make test` installs.
