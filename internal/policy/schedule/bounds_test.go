@@ -227,6 +227,44 @@ func TestDeliveredWorkStandsStillForOneRoundOfTurnsAtMost(t *testing.T) {
 	}
 }
 
+// Builds that seemed small have grown far past the cap, and go on for an hour. Short requests come one after another, and then more builds.
+func TestBuildsPastTheCapShutOutNoShortRequest(t *testing.T) {
+	const builds, size = 5, 600 * mib
+	for _, guessed := range []bool{false, true} {
+		h := newHost(4)
+		for range builds {
+			h.send(&guest{size: size, step: 40 * mib, work: time.Hour}, jobGuess)
+		}
+		for h.now.Sub(start) < 5*time.Minute {
+			h.tick()
+		}
+		send := func(g *guest) *guest {
+			if !guessed {
+				return h.send(g, jobGuess)
+			}
+			h.send(g, size).Guessed = true
+			return g
+		}
+		for i := range 10 {
+			short := send(&guest{size: jobGuess, work: crowdStep, deadline: h.now.Add(30 * time.Second)})
+			for short.answered.IsZero() {
+				if h.tick(); short.refused {
+					t.Fatalf("short request %d was refused, and its size was a guess: %v", i, guessed)
+				}
+			}
+		}
+		for range 10 {
+			send(&guest{size: size, step: 40 * mib, work: time.Hour, deadline: h.now.Add(time.Minute)})
+		}
+		for end := h.now.Add(2 * time.Minute); h.now.Before(end); {
+			h.tick()
+		}
+		if got := h.unfinished(); got != builds+1 {
+			t.Errorf("%d builds are at work, and the later ones' sizes were guesses: %v", got, guessed)
+		}
+	}
+}
+
 // Guests are expected to be small, and grow. The store fails or hangs for a minute in every three.
 func TestGrowthAndFailingSavesNeitherFloodNorWedgeTheNode(t *testing.T) {
 	const largest, step = 600 * mib, 20 * mib

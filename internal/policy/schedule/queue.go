@@ -13,6 +13,8 @@ import (
 //     get one turn in each turnFor, and no other even if they seem to fit: the sizes have just proved wrong.
 //   - Wakes get no turn while the work in progress needs mostWork times the RAM. That bounds the queue, and so each wait in it.
 //     If requests of a kind have lately been interrupted, each of that kind counts as what they grew to, once there is one for each worker.
+//     One wake that is known to be small, and one whose size is a guess, may be at work past the cap. Otherwise a few builds
+//     that have grown would shut out every short request for as long as they last.
 //
 // A wake that waits is not delivered, so it can try another node, or be refused with its id unspent.
 // An actor that has a call open does not count as work in progress, because it may be waiting for that very wake.
@@ -26,6 +28,8 @@ const (
 	mostWork = 2
 	// A wake that needs at most one part in smallWake of the RAM may pass that bound by two such parts.
 	smallWake = 8
+	// One that needs at most tinyWake counts as small for passing the cap alone, however little RAM the node has.
+	tinyWake = 64 << 20
 	// An interrupted request was stopped while it grew, so it may need furtherGrowth times what it held then.
 	furtherGrowth = 4
 	// What it has reached speaks for the other requests of its kind for reachLasts.
@@ -74,7 +78,17 @@ type claim[K comparable] struct {
 	// workAtReach is that if each request grew to the reach of its kind. atWork counts the actors whose work both are.
 	workAtReach int64
 	atWork      int
+	// passes has each pass that an actor at work holds.
+	passes capPass
 }
+
+// capPass is a set of the two ways past the cap on the work in progress. Each is for one actor at a time.
+type capPass uint8
+
+const (
+	smallPass capPass = 1 << iota
+	guessPass
+)
 
 // returns reports whether a waiter comes back to its work, and is no wake for a new request.
 func (e *entry[K]) returns() bool { return e.Awake || e.Returning }
@@ -100,6 +114,7 @@ func (t *Table[K]) workOf(e *entry[K]) int64 { return min(max(e.Bytes, e.Expect)
 func (t *Table[K]) countWork(c *tally[K], e *entry[K]) {
 	c.work += t.workOf(e)
 	c.workAtReach += max(t.workOf(e), e.reach)
+	c.passes |= e.pass
 	if !e.Blocked {
 		c.atWork++
 	}
@@ -113,12 +128,28 @@ func (t *Table[K]) isFull(c *tally[K], e *entry[K]) bool {
 	if e.returns() || t.tenants != nil && !e.owner.atWork {
 		return false
 	}
+	mayOutgrow := e.reach > 2*t.workOf(e) && c.atWork >= t.workers
+	return t.exceedsCap(c, e) && t.freePass(c, e) == 0 || mayOutgrow && c.workAtReach+e.reach > mostWork*t.memory
+}
+
+// exceedsCap reports whether a wake would take the work in progress past its cap.
+func (t *Table[K]) exceedsCap(c *tally[K], e *entry[K]) bool {
 	most := mostWork * t.memory
 	if small := t.memory / smallWake; t.workOf(e) <= small {
 		most += 2 * small
 	}
-	mayOutgrow := e.reach > 2*t.workOf(e) && c.atWork >= t.workers
-	return !e.ready() && c.work+t.workOf(e) > most || mayOutgrow && c.workAtReach+e.reach > mostWork*t.memory
+	return !e.ready() && c.work+t.workOf(e) > most
+}
+
+// freePass returns the pass with which a wake could exceed the cap now, or zero.
+func (t *Table[K]) freePass(c *tally[K], e *entry[K]) capPass {
+	switch {
+	case e.Guessed:
+		return guessPass &^ c.passes
+	case t.workOf(e) <= max(t.memory/smallWake, tinyWake):
+		return smallPass &^ c.passes
+	}
+	return 0
 }
 
 // followWork counts the work in progress, and finds out whether a request is interrupted.
@@ -141,6 +172,12 @@ func (t *Table[K]) followWork(c *tally[K], now time.Time) {
 		e.followInterruption(now)
 		// A save that has failed may never succeed.
 		interrupted = interrupted || !e.outgrewAt.IsZero() && e.needsOnlyRAM(now) && !e.Pinned && !t.awaitsOthersSave(c, e)
+	}
+	if c.work <= mostWork*t.memory { // The work that once passed the cap is now within it.
+		c.passes = 0
+		for _, e := range t.entries {
+			e.pass = 0
+		}
 	}
 	if q := &t.queue; q.interrupted != interrupted {
 		q.interrupted = interrupted
@@ -252,6 +289,10 @@ func (t *Table[K]) leaveQueue(c *tally[K], e *entry[K], now time.Time) {
 		c.reserved = 0
 	}
 	if !e.Awake {
+		e.pass = 0
+		if t.exceedsCap(c, e) {
+			e.pass = t.freePass(c, e)
+		}
 		t.countWork(c, e)
 	}
 }

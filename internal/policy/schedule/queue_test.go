@@ -186,14 +186,16 @@ func TestAFullNodeTurnsOnlySomeWakesAway(t *testing.T) {
 		"calls":                {func(work, _ *State) { work.Calling = true }, false},
 		"timers":               {func(work, _ *State) { work.Answering, work.Unblocked = false, true }, false},
 		"blocked requests":     {func(work, _ *State) { work.Wants = false }, false},
-		"requests, if small":   {func(_, wake *State) { wake.Expect = 125 }, false},
+		"requests, if small":   {func(_, wake *State) { wake.Expect = 125 * mib }, false},
 		"another tenant's":     {func(work, _ *State) { work.Tenant = "other" }, false},
 		"its own tenant's too": {func(work, wake *State) { work.Tenant, wake.Tenant = "same", "same" }, true},
 	} {
-		table := New(4, 1000, next{})
-		work := State{Wants: true, Awake: true, Answering: true, MayStepAside: true, SteppedAside: true, Since: start, Bytes: 10, Expect: 500}
+		table := New(4, 1000*mib, next{})
+		work := State{Wants: true, Awake: true, Answering: true, MayStepAside: true, SteppedAside: true, Since: start}
+		work.Bytes = 10 * mib
+		work.Expect = 500 * mib
 		work.Rung = Parked
-		wake := State{Wants: true, Since: start.Add(-time.Second), Expect: 200}
+		wake := State{Wants: true, Since: start.Add(-time.Second), Expect: 200 * mib}
 		c.change(&work, &wake)
 		for _, k := range []string{"a", "b", "c", "d"} {
 			table.Update(k, work)
