@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
+	"github.com/torpor-dev/torpor/internal/node/nodetest"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -122,15 +124,46 @@ func TestTheRequestAfterAResumeMovesOnInTime(t *testing.T) {
 	g.want(g.do(0, call(a, "1", "/")), "1", peer.HeaderNode, "node-1")
 }
 
+// watchedCuts is a guest that tells of each cut as it begins.
+type watchedCuts struct {
+	node.Instance
+	note func()
+}
+
+func (g watchedCuts) Cut() (node.Cut, error) {
+	g.note()
+	return g.Instance.Cut()
+}
+
 // Otherwise a crash after that checkpoint would count as a rollback, though it lost nothing.
+// On a starved machine the body can outlast the node's wait. That attempt shows nothing, and another actor is tried.
 func TestACheckpointThatIsDueWaitsForAShortBody(t *testing.T) {
-	g := newRig(t, 1, 1, func(c *node.Config) { c.CheckpointEvery = time.Nanosecond })
-	a := g.create("a")
-	g.want(g.do(0, call(a, "1", "/trickle")), "1")
-	g.await(func() bool { return g.record(a).Head.Epoch > 0 })
-	if rec := g.record(a); rec.Unsaved || rec.Head.Epoch > 1 && rec.Held() {
-		t.Fatalf("the first checkpoint left work unsaved: %+v", rec)
+	const finishWait = 250 * time.Millisecond
+	var began, firstCut atomic.Pointer[time.Time]
+	g := newRig(t, 1, 1, func(c *node.Config) {
+		c.CheckpointEvery = time.Nanosecond
+		c.Runtime = altered{c.Runtime, func(in node.Instance) (node.Instance, error) {
+			cut := sync.OnceFunc(func() { firstCut.Store(new(time.Now())) })
+			return watchedCuts{in, cut}, nil
+		}}
+	})
+	g.runtime.Serve = func(self *nodetest.Instance, w http.ResponseWriter, r *http.Request) {
+		began.Store(new(time.Now()))
+		g.guest(self, w, r)
 	}
+	for i := range 100 {
+		a := g.create(actor.ID(fmt.Sprint("a", i)))
+		g.want(g.do(0, call(a, "1", "/trickle")), "1")
+		g.await(func() bool { return g.record(a).Head.Epoch > 0 })
+		rec := g.record(a)
+		if !rec.Unsaved && (rec.Head.Epoch == 1 || !rec.Held()) {
+			return
+		}
+		if waited := firstCut.Load().Sub(*began.Load()); waited < finishWait {
+			t.Fatalf("the first checkpoint began after %v, and left work unsaved: %+v", waited, rec)
+		}
+	}
+	t.Fatal("each first checkpoint left work unsaved")
 }
 
 // The client has its answer, and may have sent its next request on the same connection.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 // A client's pool keeps its connections to a model open with keepalives, for as long as its agent is idle.
@@ -50,6 +51,23 @@ func TestKeepalivesAreNoTraffic(t *testing.T) {
 		must(t, err)
 		if !nw.LastTraffic().After(before) {
 			t.Errorf("a byte %s does not count as traffic", name)
+		}
+	}
+}
+
+// TestKeepalivesAreNoTraffic has to bear a handshake that is repeated, so it would miss a keepalive that counts only now and then.
+func TestNotEvenTheFirstKeepaliveIsTraffic(t *testing.T) {
+	for _, c := range []struct {
+		flags  header.TCPFlags
+		bytes  int
+		counts bool
+	}{{header.TCPFlagAck, 0, false}, {header.TCPFlagAck, 1, true}, {header.TCPFlagAck | header.TCPFlagFin, 0, true}} {
+		segment := make(header.TCP, header.TCPMinimumSize)
+		segment.Encode(&header.TCPFields{DataOffset: header.TCPMinimumSize, Flags: c.flags})
+		var e endpoint
+		e.noteTraffic(header.TCPProtocolNumber, segment, len(segment)+c.bytes)
+		if counts := e.lastTraffic.Load() != 0; counts != c.counts {
+			t.Errorf("a segment with the flags %v and %d bytes counts as traffic: %v", c.flags, c.bytes, counts)
 		}
 	}
 }
