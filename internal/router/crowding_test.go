@@ -248,6 +248,10 @@ func TestACallerThatCannotBeSavedMakesRoomForItsCallee(t *testing.T) {
 	g.runtime.Full.Store(true)
 	var calling, answered atomic.Bool
 	g.runtime.Serve = func(self *nodetest.Instance, _ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/call" {
+			self.SetOutbound(1)
+			defer self.SetOutbound(0)
+		}
 		for ; r.URL.Path == "/call" && !answered.Load() && t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
 			self.AwaitWorker()
 			calling.Store(true)

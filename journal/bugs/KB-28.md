@@ -11,7 +11,7 @@ A guest whose save has failed cannot leave RAM, and is not saved again until its
 
 ## Fix
 
-A guest that cannot be saved before its response now steps aside all the same, with a local cut, as any guest in a request does. The rules for saves have not changed.
+A guest that has a call open, and cannot be saved before its response, now steps aside all the same, with a local cut, as any guest in a request does. The rules for saves have not changed.
 If that cut fails too, the guest stays in RAM for 30 s, as after a failed lowering.
 
 ## Test
@@ -20,7 +20,8 @@ If that cut fails too, the guest stays in RAM for 30 s, as after a failed loweri
     go test ./internal/policy/... -run TestACallerWhoseSaveHasFailed
 
 The scheduler's test gave the caller a state that a node does not report in such a request. It now has the one that a node reports, so the first test above is the one that shows the fix.
+[A second reader](../breaking-grants.md#the-changed-tests) agreed, and confined the fix to guests that have a call open.
 
 ## Cost
 
-Such a guest's unsaved pages spill to the node's disk.
+Such a guest's unsaved pages spill to the node's disk. If its callee cannot be saved either, it keeps the RAM, and the caller stands still until a save succeeds.

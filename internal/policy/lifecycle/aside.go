@@ -51,7 +51,8 @@ func (f *Facts) mayStepAside() bool {
 	}
 	// A failed save is tried again each second, which would end any lowering. But no try comes before the response of a request,
 	// and that may depend on another guest that needs this RAM. A local cut then does in place of the save.
-	if f.Inc.SaveFailed && (!f.Inc.AwaitingResponse || f.Inc.MaySplit) {
+	// A guest with no call open stays: whoever took its RAM could most likely not be saved either, and would not give that back.
+	if f.Inc.SaveFailed && (!f.Inc.AwaitingResponse || f.Inc.MaySplit || f.Calls.InUse == 0) {
 		return false
 	}
 	// A drain or a stop waits for each response to begin. This guest's may depend on another guest that needs its RAM.

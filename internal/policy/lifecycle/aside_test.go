@@ -130,6 +130,11 @@ func TestACallerWhoseSaveHasFailedStepsAside(t *testing.T) {
 		t.Error("a guest may step aside while its save is tried again and again")
 	}
 	f.Inc.AwaitingResponse = true
+	f.Calls.InUse = 0
+	if f.State().MayStepAside {
+		t.Error("a request that waits for nobody may lose its RAM to a wake that cannot be saved")
+	}
+	f.Calls.InUse = 1
 	f.Turns.StepAside(schedule.Park, f.Now)
 	if !f.State().MayStepAside || !slices.Contains(allDue(f), CutLocally) {
 		t.Errorf("a guest in a request has the state %+v, and the actions %v", f.State(), allDue(f))
