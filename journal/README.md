@@ -258,6 +258,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [disk-stalls](disk-stalls.md): why large writes reach a disk a piece at a time.
 - [admission](admission.md): which wakes may begin when the link to the store is full.
 - [storms](storms.md): active actors go before a storm.
+- [breaking-grants](breaking-grants.md): trying to break the cap on admission, which shut small nodes, and a second reading of its tests.
 - [grants](grants.md): one line, one queue for RAM with capped admission, and why an overloaded node answered nothing.
 - [overload](overload.md): loading before the worker, and the other rules that keep `thrash` from queueing.
 - [what-makes-the-tails](what-makes-the-tails.md): three times the refusals, and what makes the other tails.

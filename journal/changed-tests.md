@@ -123,3 +123,7 @@ A model that wrote none of these changes read them against af1b5d9d. It ran none
 | `TestKeepalivesAreNoTraffic` | A little looser. Any 100 ms of quiet in a minute now passes, where the first 100 ms had to be quiet. It catches a count of every keepalive, but not of the first few, and a stall could hide a count of only their answers. The check of the clock is new. |
 | `test/attack`, `whisper` | Stricter. The same ping must still be sent, and three more kinds of raw socket are tried. The two packet sockets may be refused, and then prove only that. |
 | `test/containers`, the bucket | Stricter. An exit now closes the second file, and the first is written as before. The mark of PRV-3 covers only the new bound on time, so wrong contents still fail. |
+
+## The scheduler, yielding, sweeps, FUSE and keepalives
+
+[Another entry](breaking-grants.md#the-changed-tests) has those verdicts.

@@ -56,6 +56,7 @@ Twelve endless commands on a node with room for two cannot all have a turn every
 | All that want to run, with one wake let past in each 30 s | The queue still grows without bound, only more slowly. |
 | **Those that compute or are in a request, and have no call open** | Chosen. The work that holds the cap then depends on no other actor, so it ends. |
 
+That cap shut small nodes for as long as a few builds lasted, so [two more actors may now pass it](breaking-grants.md).
 A crowd of guests that compute while they have calls open is therefore not capped, and takes turns as before.
 
 A turn was 2 s and 10 ms for each MiB. It is now three times the actor's last lowering, up to 15 ms for each MiB. With the cap alone, the commands would stand still for 11.6 s, by arithmetic.

@@ -63,7 +63,7 @@ So to go by measured use would gain little. What can go is the room for garbage,
 | **To lend 64 MiB of the heap's room and half of the cache, while busy guests are short** | 85 | Chosen. If saves take the heap back, the slack of 64 covers that |
 
 The node's own part fell from 461 to about 375. `TestACrowdGoesDownTheLadderWithinTheBounds` peaked at 766 of 1,024 MiB, and `TestNodeKeepsItsBounds` at 349 of 512, in one run each.
-The price is that the slack no longer covers saves and growing guests at the same moment.
+The price is that the slack no longer covers saves and growing guests at the same moment. [A second reader](breaking-grants.md#the-loan) tried both at once, and read the changed test of yielding.
 
 These runs had one node with four workers and 691 MiB, on six cores of a busy machine. Each has the same 140 arrivals in 70 s, and was made once. A cell has the p50, p90 and p97.
 `--varied` kept its store in RAM, and its arrivals fill the workers for a while, so that its floor's worst is 440 to 670. Plain `packed` used a disk that others shared.

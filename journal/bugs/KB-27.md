@@ -1,6 +1,6 @@
 # KB-27. Commands and turns stand still while actors take turns in RAM
 
-It is also KD-25, KD-47, KE-63 and KE-64, and is what [DR-3](DR-3.md) has left.
+This bug is open for actors that have a call open. It is also KD-25, KD-47, KE-63 and KE-64, and is what [DR-3](DR-3.md) has left.
 
 ## How it showed
 
@@ -40,6 +40,9 @@ Actors that have an outbound call open do not count, so a crowd of those can sti
 
     go test ./internal/policy/lifecycle -run TestACommandThatAClientFollowsSleepsOnlyAsALastResort
     go test ./internal/policy/schedule -run TestWorkInProgressDoesNotStandStillForLong
+    KNOWN_BUGS=fail go test ./internal/policy/schedule -run TestWorkThatHasCallsOpenDoesNotStandStillForLong
+
+[A second reader](../breaking-grants.md#the-changed-tests) found that the second of these passes because the node serves one short request in ten minutes, and gave the bug its mark back.
 
 ## Cost
 

@@ -34,6 +34,7 @@ With an open stream in place of the hold, the wake was still refused after 15 s.
     go test ./internal/router -run TestAWakeThatSandboxesUnderHoldsKeepOutGoesElsewhereOrIsRefused
 
 That replaces `TestSandboxesUnderHoldsKeepNoWakeOut`, which demanded that the wake be served on the full node.
+[A second reader](../breaking-grants.md#the-changed-tests) agreed that the old test was wrong. This is not to be counted as a fix, and the known issues still name it.
 
 ## Cost
 

@@ -148,7 +148,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KB-21](KB-21.md): A client that sends no revision can reach the next actor of an id.
 - [KB-23](KB-23.md): `torpor store check` counted copies with no valid tag as good.
 - [KB-26](KB-26.md): A large cluster is slow to serve again after its store has frozen.
-- [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM.
+- [KB-27](KB-27.md): Commands and turns stand still while actors take turns in RAM (open for actors in calls).
 - [KB-28](KB-28.md): A caller whose save has failed keeps its parked callee out of RAM.
 - [KB-29](KB-29.md): A hung save of a grown actor stops its node's other waiting actors.
 - [KB-31](KB-31.md): A stop waits without limit for a store, a registry or a guest.

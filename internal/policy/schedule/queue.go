@@ -75,9 +75,9 @@ type claim[K comparable] struct {
 	head     *entry[K] // head is the waiter that room is being made for. It may be nil.
 	reserved int64     // reserved is the RAM that the side whose turn it is has claimed, and has yet to get.
 	work     int64     // work is the RAM that the work in progress would take, if none of it had to wait.
-	// workAtReach is that if each request grew to the reach of its kind. atWork counts the actors whose work both are.
+	// workAtReach is that if each request grew to the reach of its kind. requests counts those that are not blocked.
 	workAtReach int64
-	atWork      int
+	requests    int
 	// passes has each pass that an actor at work holds.
 	passes capPass
 }
@@ -115,8 +115,8 @@ func (t *Table[K]) countWork(c *tally[K], e *entry[K]) {
 	c.work += t.workOf(e)
 	c.workAtReach += max(t.workOf(e), e.reach)
 	c.passes |= e.pass
-	if !e.Blocked {
-		c.atWork++
+	if !e.Blocked && (e.Answering || !e.Awake) {
+		c.requests++
 	}
 	if t.tenants != nil {
 		e.owner.atWork = true
@@ -128,7 +128,7 @@ func (t *Table[K]) isFull(c *tally[K], e *entry[K]) bool {
 	if e.returns() || t.tenants != nil && !e.owner.atWork {
 		return false
 	}
-	mayOutgrow := e.reach > 2*t.workOf(e) && c.atWork >= t.workers
+	mayOutgrow := e.reach > 2*t.workOf(e) && c.requests >= t.workers
 	return t.exceedsCap(c, e) && t.freePass(c, e) == 0 || mayOutgrow && c.workAtReach+e.reach > mostWork*t.memory
 }
 
@@ -144,7 +144,7 @@ func (t *Table[K]) exceedsCap(c *tally[K], e *entry[K]) bool {
 // freePass returns the pass with which a wake could exceed the cap now, or zero.
 func (t *Table[K]) freePass(c *tally[K], e *entry[K]) capPass {
 	switch {
-	case e.Guessed:
+	case e.Guessed || e.Booting: // The size that an actor had before its reboot says little.
 		return guessPass &^ c.passes
 	case t.workOf(e) <= max(t.memory/smallWake, tinyWake):
 		return smallPass &^ c.passes

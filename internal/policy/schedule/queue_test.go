@@ -181,14 +181,15 @@ func TestAFullNodeTurnsOnlySomeWakesAway(t *testing.T) {
 		change     func(work, wake *State)
 		turnedAway bool
 	}{
-		"requests":             {func(_, _ *State) {}, true},
-		"computing":            {func(work, _ *State) { work.Answering = false }, true},
-		"calls":                {func(work, _ *State) { work.Calling = true }, false},
-		"timers":               {func(work, _ *State) { work.Answering, work.Unblocked = false, true }, false},
-		"blocked requests":     {func(work, _ *State) { work.Wants = false }, false},
-		"requests, if small":   {func(_, wake *State) { wake.Expect = 125 * mib }, false},
-		"another tenant's":     {func(work, _ *State) { work.Tenant = "other" }, false},
-		"its own tenant's too": {func(work, wake *State) { work.Tenant, wake.Tenant = "same", "same" }, true},
+		"requests":              {func(_, _ *State) {}, true},
+		"computing":             {func(work, _ *State) { work.Answering = false }, true},
+		"calls":                 {func(work, _ *State) { work.Calling = true }, false},
+		"timers":                {func(work, _ *State) { work.Answering, work.Unblocked = false, true }, false},
+		"blocked requests":      {func(work, _ *State) { work.Wants = false }, false},
+		"requests, if small":    {func(_, wake *State) { wake.Expect = 125 * mib }, false},
+		"requests, if it boots": {func(_, wake *State) { wake.Booting = true }, false},
+		"another tenant's":      {func(work, _ *State) { work.Tenant = "other" }, false},
+		"its own tenant's too":  {func(work, wake *State) { work.Tenant, wake.Tenant = "same", "same" }, true},
 	} {
 		table := New(4, 1000*mib, next{})
 		work := State{Wants: true, Awake: true, Answering: true, MayStepAside: true, SteppedAside: true, Since: start}
@@ -223,5 +224,24 @@ func TestALargeSleeperGetsNoRequestWhileAnInterruptedOneNeedsItsRAM(t *testing.T
 	table.Plan(start.Add(stopFor + longWait))
 	if table.Order("small") != Run || table.Order("large") != Displace {
 		t.Errorf("the small sleeper has the order %d, and the large one %d", table.Order("small"), table.Order("large"))
+	}
+}
+
+// A request has just been lowered for its growth. Its kind's other actors only compute under holds, so no request is about to grow.
+func TestWorkUnderHoldsDoesNotMakeASmallWakeCountAsLarge(t *testing.T) {
+	for _, answering := range []bool{false, true} {
+		table := New(2, 1000*mib, next{})
+		table.queue.reaches.put("", reach{600 * mib, start})
+		work := State{Wants: true, Awake: true, Answering: answering, MayStepAside: true, SteppedAside: true, Since: start, Expect: 600 * mib}
+		work.Bytes = 10 * mib
+		work.Rung = Parked
+		for _, k := range []string{"a", "b", "c"} {
+			table.Update(k, work)
+		}
+		table.Update("wake", State{Wants: true, Since: start, Expect: 20 * mib})
+		table.Plan(start)
+		if got := table.TurnsAway("wake"); got != answering {
+			t.Errorf("the work is in requests: %v, and the wake is turned away: %v", answering, got)
+		}
 	}
 }

@@ -4,10 +4,25 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
-// Twelve actors have commands running, on a node with room for two. Short requests for other actors keep coming.
+// The cap lets in six of the commands, and after that none of the short requests, which are as large.
 func TestWorkInProgressDoesNotStandStillForLong(t *testing.T) {
+	if err := playCommands(false); err != nil {
+		t.Error(err)
+	}
+}
+
+// The cap does not count these actors.
+func TestWorkThatHasCallsOpenDoesNotStandStillForLong(t *testing.T) {
+	knownbug.Expect(t, "KB-27", playCommands(true))
+}
+
+// playCommands has twelve actors run commands on a node with room for two, while short requests for other actors keep coming.
+// It returns an error if a command stands still for long.
+func playCommands(calls bool) error {
 	const size, limit = crowdMemory / 3, 10 * time.Second
 	table := New(4, crowdMemory, new(Predictor[int]))
 	models := make([]*model, 13)
@@ -15,7 +30,7 @@ func TestWorkInProgressDoesNotStandStillForLong(t *testing.T) {
 	for now := start; now.Sub(start) < 10*time.Minute; now = now.Add(crowdStep) {
 		for k, m := range models {
 			if m == nil {
-				m = &model{habit: computes, size: size, State: State{Wants: true, Since: now, Expect: size}}
+				m = &model{habit: computes, size: size, calls: calls, State: State{Wants: true, Since: now, Expect: size}}
 				models[k] = m
 			}
 			table.Update(k, m.State)
@@ -33,8 +48,9 @@ func TestWorkInProgressDoesNotStandStillForLong(t *testing.T) {
 		}
 	}
 	if longest > limit {
-		t.Errorf("a command stood still for %v", longest)
+		return fmt.Errorf("a command stood still for %v", longest)
 	}
+	return nil
 }
 
 // The store hangs, so the saves of the actors that have grown neither end nor fail.
