@@ -248,7 +248,8 @@ func TestBuildsPastTheCapShutOutNoShortRequest(t *testing.T) {
 		for i := range 10 {
 			short := send(&guest{size: jobGuess, work: crowdStep, deadline: h.now.Add(30 * time.Second)})
 			for short.answered.IsZero() {
-				if h.tick(); short.refused {
+				h.tick()
+				if short.refused {
 					t.Fatalf("short request %d was refused, and its size was a guess: %v", i, guessed)
 				}
 			}
