@@ -1,6 +1,6 @@
 # Breaking the cap on admission
 
-2027-01-10. Status: three mends are in use.
+2027-01-10. Status: four mends are in use.
 
 A model that wrote none of [the new scheduler](grants.md) or [the loan of RAM](small-tails.md) tried to break them. The cap shut a small node to all wakes, and a full store could strand a delivered request.
 No answer was wrong, and no data was lost. Each figure is from one run, on four cores of a machine whose load was about 100.
@@ -41,6 +41,11 @@ The request then ended, and the actor's memory and files were right after a paus
 
 Only a guest that has a call open is now lowered after a failed save. In the same story the request ended on time, and the wake was refused.
 A real caller can still be stranded so. Its other choice was to wait for its call to time out.
+
+## The simulator no longer matched its real runs
+
+`TestSimIsWithinAQuarterOfARealRunThatItWasNotFittedTo` failed every time, with a p99 of 2,488 ms against the real 275. The model now lowers and fills guests, but those runs are from before nodes did.
+A run that is marked as old is now replayed without rungs, and the test has not changed. **So no real run checks the model of the rungs,** and its figures for fills are only guesses.
 
 ## The loan
 

@@ -1,6 +1,6 @@
 # Simulating 40,000 active actors on 1,000 machines
 
-2027-01-04. Status: in use. The simulator does not model prefetches, or the compressed and parked rungs of [the ladder](ladder.md), which came later.
+2027-01-04. Status: in use. The runs here are from before [the ladder](ladder.md), so they are replayed without its rungs, whose model no real run has checked.
 
 No test bed of ours holds the size that Torpor is designed for, which is 40,000 active actors on 1,000 machines.
 So `torpor sim` runs the daemon's own decisions on virtual time, with costs that were fitted to real runs.

@@ -351,7 +351,7 @@ func (r *localActor) freeze(f *lifecycle.Facts) {
 		r.inc.DueAt = f.Now
 		return
 	}
-	if !r.node.cfg.naive {
+	if !r.node.cfg.naive && !r.node.cfg.oldProtocol {
 		r.recordWakeCost()
 	}
 	r.inc.DueAt = f.SaveAt(f.Now.Add(r.node.predictor.Next(r.simActor.uid, f.Now)))

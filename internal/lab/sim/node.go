@@ -80,6 +80,9 @@ func (w *world) boot(m *machine, workers int) {
 	}
 	n.table = schedule.New(workers, w.cfg.NodeMemory, n.predictor)
 	n.table.LimitLowered(w.cfg.NodeCache/2, math.MaxInt)
+	if w.cfg.oldProtocol {
+		n.table.LimitLowered(0, 0)
+	}
 	m.node = n
 	w.boots[holder] = n
 	w.registry.logs[holder] = new(nodeLog)

@@ -17,6 +17,7 @@ import (
 // Bench is the part of what `torpor bench packed --json` prints that a replay needs.
 type Bench struct {
 	// OldProtocol marks a run from when nodes released each saved sleeper, and no answer waited for the catalog.
+	// They neither lowered nor filled a guest.
 	OldProtocol bool `json:"old_protocol"`
 
 	Workload              string
