@@ -68,6 +68,7 @@ func TestANodeHoldsCommonMemoryOnceForEachOwner(t *testing.T) {
 		rig.Check(t, err)
 		first, second := start(tenant), start(tenant)
 		first.hint()
+		second.hint() // The first may have been loaded whole while it was alone.
 		r.awaitSharedMemory(t, float64((i+1)*heap*9/10), float64((i+1)*heap*3/2))
 		all = append(all, first, second)
 	}
