@@ -58,6 +58,7 @@ func TestANodeHoldsCommonMemoryOnceForEachOwner(t *testing.T) {
 	start := func(tenant string) *actor {
 		a := r.handle(t, rig.NewName(tenant))
 		rig.Check(t, r.Client(0).CreateActor(t.Context(), a.id, template))
+		a.await("known to be its tenant's", func(s client.Actor) bool { return s.Tenant == tenant })
 		a.call("/ping").ok()
 		return a
 	}
