@@ -225,6 +225,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [far-sweeps](far-sweeps.md): sweeping through store servers and the disk cache, and why placement was left alone.
 - [heavy-tails](heavy-tails.md): what a wake of 400 MiB waits for once it is swept, and how near it is to the disk's limit.
 - [breaking-sweeps](breaking-sweeps.md): trying to break sweeps of memory, and a parking that loaded its guest again.
+- [breaking-shared-memory](breaking-shared-memory.md): trying to break the memory that forks share, and three older faults of gVisor.
 - [local-blocks](local-blocks.md): what a cold block costs, reading small files ahead, and why the relay stays.
 - [watched-files](watched-files.md): restoring a guest that watches 10,000 files.
 - [locality](locality.md): waking an actor on a machine that holds its packs, and reading them without a server.
