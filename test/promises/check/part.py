@@ -14,6 +14,7 @@ import plan
 import sandboxes
 import sleepers
 import successor
+import wide
 from cluster import CHECKPOINT_EVERY, Cluster, run
 from load import Load
 from recorder import Recorder, Witness
@@ -31,7 +32,7 @@ def make_templates(cluster, load, wanted):
     common = ["--rootfs", "build/rootfs.tar", "--memory", "512MiB", "--disk", "1GiB", "--allow-egress", "%s:%d" % load.witness.server_address]
     templates = {"chain": ["--copy", f"{HERE}/guest.py:/guest.py", "--", "python3", "/guest.py"],
                  "slow-to-die": ["--copy", f"{HERE}/guest.py:/guest.py", "--", "sh", "-c", "python3 /guest.py; sleep 2; exit 1"],
-                 "box": ["--copy", f"{HERE}/command.py:/command.py", "--agent", "--warm"]}
+                 "box": ["--copy", f"{HERE}/command.py:/command.py", "--agent", "--warm"], **wide.TEMPLATES}
     problems = []
     load.each(lambda name: problems.append(cluster.command("template", "create", name, *common, *templates[name])), wanted)
     if any(problems):
@@ -58,6 +59,9 @@ def play(recorder, cluster, seed, rounds, calm):
     Safeguards(load).start()
     overlaps.start(load)
     sleepers.start(load)
+    if cluster.wide:
+        make_templates(cluster, load, wide.TEMPLATES)
+        wide.start(load)
     striker = faults.Faults(recorder, cluster, load, random.Random(seed))
     print("The load has begun.", flush=True)
     time.sleep(calm)
@@ -105,7 +109,7 @@ def leave_the_network():
     run("ip", "link", "set", "lo", "up")
 
 
-def record(out: str, seed: str, rounds: list[str], calm: float, parts: list[int]) -> None:
+def record(out: str, seed: str, rounds: list[str], calm: float, parts: list[int], is_wide: bool) -> None:
     """It needs a process of its own, which it ends, since clients may still be waiting."""
     endings = (signal.SIGINT, signal.SIGTERM, signal.SIGALRM)
 
@@ -121,6 +125,7 @@ def record(out: str, seed: str, rounds: list[str], calm: float, parts: list[int]
     recorder = Recorder(os.path.join(out, "record.jsonl"))
     recorder.write("run", at=time.time(), seed=seed, rounds=rounds, parts=parts, every=CHECKPOINT_EVERY, load_average=os.getloadavg()[0])
     cluster = Cluster(recorder, out, PORT)
+    cluster.wide = is_wide
     try:
         for number in endings:
             signal.signal(number, interrupt)

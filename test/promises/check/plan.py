@@ -4,6 +4,7 @@ import random
 import backups
 import holders  # It adds its rounds to ROUNDS.
 import successor
+import wide
 from faults import ROUNDS
 
 PARTS = 4
@@ -50,7 +51,7 @@ def in_order(names: list[str], dice: random.Random) -> list[str]:
 def deal(seed: int) -> list[list[str]]:
     """Returns the rounds of each part. The seed decides which rounds meet in one cluster."""
     dice = random.Random(seed)
-    names = [name for name in [*ROUNDS, successor.NAME] if name not in LONG]
+    names = [name for name in [*ROUNDS, successor.NAME] if name not in LONG + wide.ROUNDS]
     parts: list[list[str]] = [[] for _ in range(PARTS)]
     for name in sorted(names, key=lambda name: -SECONDS.get(name, USUAL) * dice.uniform(0.7, 1.3)):
         min(parts, key=lambda part: sum(SECONDS.get(other, USUAL) for other in part)).append(name)
