@@ -128,6 +128,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 
 - [verify](verify.md): recording what clients see under faults, and the result of every such check.
 - [promises-check](promises-check.md): checking the frozen list of promises after the fixes, with every run and every broken rule.
+- [record-of-format-10](record-of-format-10.md): records of clients with lone routers, shared memory, sweeps and rebases, and what keeps the whole check from passing.
 - [short-records](short-records.md): records of about ten minutes for format 9, and a node that stopped with no cause.
 - [records-across-disks](records-across-disks.md): records of clients through rebuilds, backups, full stores, and old or damaged disks.
 - [record-of-format-8](record-of-format-8.md): records of clients under faults, after the fixes that made format 8.

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
-from cluster import Process, wait_until
+from cluster import Process, birth, wait_until
 from faults import Faults, fault
 from load import Load, answered, names
 from sandboxes import Sandbox
@@ -124,12 +124,18 @@ def replace(f: Faults, router: Process) -> None:
 
 @fault("gentle")
 def replace_routers(f: Faults, noted: Noted) -> None:
-    """Each lone router gets SIGHUP. It is not noted as down, so it owes every answer."""
+    """Each lone router gets SIGHUP. It is not noted as down, so it owes every answer.
+
+    The old processes must then end. If one did so while its successor was frozen, the kernel would send that SIGHUP and SIGCONT.
+    """
     f.aim(10)
+    old = [(router.pid, router.born) for router in f.cluster.lone_routers]
     with noted():
         for router in f.cluster.lone_routers:
             replace(f, router)
             f.last(3)
+        ended = wait_until(lambda: all(birth(pid) != born for pid, born in old), 160)  # A command of the load may last for 150 s.
+        f.recorder.write("check", name="stops-cleanly", at=time.time(), problem="" if ended else "a router outlived its replacement by 160 s")
 
 
 @fault("harmless")
