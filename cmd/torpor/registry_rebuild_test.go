@@ -73,6 +73,10 @@ func (g *grownStore) startRegistry(dir string) (stop func()) {
 	return stop
 }
 
+// unmoved is a store whose catalog no writer moves to a set of named servers. A writer that lasted a second would do that,
+// and the older servers would then know of the newer ones.
+type unmoved struct{ *replica.Store }
+
 // record lists the servers and sets a value, and returns once the catalog on those servers has that.
 func (g *grownStore) record(value string, servers []*storetest.Server) {
 	t, ctx := g.t, g.t.Context()
@@ -86,7 +90,7 @@ func (g *grownStore) record(value string, servers []*storetest.Server) {
 	defer st.Close()
 	key, err := datakey.LoadOrCreate(ctx, st, g.Keys, reg, storetest.Log(t))
 	storetest.Must(t, err)
-	writer := &catalog.Writer{Catalog: catalog.Catalog{Store: st, Key: key}, Registry: reg, Node: value, Log: storetest.Log(t)}
+	writer := &catalog.Writer{Catalog: catalog.Catalog{Store: unmoved{st}, Key: key}, Registry: reg, Node: value, Log: storetest.Log(t)}
 	storetest.Must(t, writer.Begin(ctx))
 	writing, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
