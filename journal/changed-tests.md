@@ -127,3 +127,39 @@ A model that wrote none of these changes read them against af1b5d9d. It ran none
 ## The scheduler, yielding, sweeps, FUSE and keepalives
 
 [Another entry](breaking-grants.md#the-changed-tests) has those verdicts.
+
+## Lone routers, rebases, shared memory and the recorder
+
+A model that wrote none of these changes read them at 7bfd0d94, against 5789cb80. It ran none, so each word on chance is from reading.
+
+| test | was the old one wrong? | as strict? | can it fail by chance? |
+|---|---|---|---|
+| `registry_rebuild_test.go` ([CHC-12](bugs/CHC-12.md)) | Yes. Its scene held only if a writer ended within a second. | Yes. The wrapper defeats one type assertion, that of `tendServers`. | No longer in that way. |
+| `TestBenchCapsTheStore` | Yes. It counted six files that nobody reads. | Its bound is 8% lower, and is what a request must read: 3,695,944 bytes. | Not by this bound. It also implies the `Demand` above 1, which needs 2.7 MB. |
+| `TestSpilledPagesLeaveRoomForTheStore` | Outdated. Its pages of ones now compress, and would not spill. | Stricter. Its pages differ, so most misplaced ones show. | No. |
+| `TestAnOlderGoClientMayRepeatItsOwnFork`, which is gone | **No.** It went with the header that it tested. | The promise is gone, as the changelog says. No manual had the header. [NEW-751](bugs/NEW-751.md) still tells of it. | It is gone. |
+| `TestAClusterRollsToTheNextFormatUnderLoad` | No. It was widened. | Each check, the order and the seed are kept, and nodes' routers have two thirds of their load. A lone router must answer even in a kill, which is stricter. | A little more than before: see below. |
+| `TestLongCommandsOutlastARollToTheNextFormat` | No. It was widened. | Both old phases are kept, and the switch has a third. The new check of a refused switch takes any status but 200, so it does not show the reason. | Yes: see below. |
+| The two `started` of `rebase_test.go` | Yes. An answer waits only 10 s for the start. | Together, yes. The first allows only that one problem, and the second must still see `started`. | No. |
+| `TestACheckpointThatIsDueWaitsForAShortBody` | Yes. A node may cut after 250 ms. | Yes for a cut that comes too soon. It forgives some late cuts that leave work unsaved, but not 100 in a row. | No. Its clock starts before the node's, so a node that waits cannot fail it. |
+| `TestAFullNodeTurnsOnlySomeWakesAway` | Outdated. In bytes, each wake was now small enough for a pass. | Yes. The ratios and verdicts are the same, and one case is new. | No. It has no real clock. |
+| KB-28's callers | Outdated. Only a guest with a call open is now lowered. | Yes for KB-28, which is about callers. The life cycle's test also checks a guest with no call. | Only if a step takes a minute. |
+| The replay without rungs | The test is unchanged. The model did what those runs' nodes could not. | Yes for what it compares. **No real run checks the simulator as it runs by default.** | No. Its time is virtual. |
+| `TestANodeHoldsCommonMemoryOnceForEachOwner` | Yes, in both races. | Yes. The bounds are the same, and one file for both tenants or one for each guest still fails. | Unlikely. It polls for each result. |
+| `test/promises/check` | The round `replace-routers` was. `torpor up` gives each process a group in its own session, so the kernel's SIGHUP fits. | Without `--wide`, yes: the same rounds, dealing and routers. With it there are two gaps: see below. | It is not in the suite. |
+
+### Two gaps of `--wide`
+
+- **The clause "left the template" can judge nothing.** `until` is the start of any other reboot of the actor with an unknown outcome, even an earlier one whose repeat was answered.
+  So after a kill has cut one attempt, no later rebase of that actor is judged, which is the usual course of `kill-nodes-in-rebases`. The records' 39 rebases are thus an upper bound on those judged.
+- A lone router that outlives a rebuild keeps its `may_end`, so its later death would pass unseen. In the recorded rebuilds, both stopped and were started again.
+
+### What still depends on speed, likeliest first
+
+1. `TestAHundredthsActorsAreRightAfterTheirNodesChangeSize`. Its second `setup` restarts the first server, while `checkClock` and `createTemplate` on other machines call that once. The fault is the benchmark's.
+2. Both rolls want `upgrade finish` to succeed at the first try, for which each process has 2 s to say its format. That is old, but two nodes must now also name the routers in 2 s, and the SDK's roll has three times the sandboxes.
+3. The rebases of `test/backup` share a node, which has two trials at once and refuses after a minute's wait.
+4. `TestANodeWithFreeWorkersAndNoFreeCoreDeclines` has 58 s for its 26 actors, if the pace that it goes by was read during a boot. Otherwise it has four minutes.
+5. The example of the Python package's README retries each call for the default of 60 s.
+
+We read the new tests of the clients, lone routers, the image, rebases and loans for this. We did not read the clients' own code, or the new unit tests of `policy`, `registry`, `checkpoint` and `mcpserver`.
