@@ -114,8 +114,13 @@ func (m *Machine) countNodes(ctx context.Context) error {
 
 // checkClock compares this machine's clock with the first server's, as well as a Date header allows.
 func (m *Machine) checkClock(ctx context.Context) error {
-	asked := time.Now()
-	resp, err := m.router(0).Do(ctx, http.MethodGet, "/healthz", nil, nil)
+	var asked time.Time
+	var resp *client.Response
+	err := m.keepTrying(ctx, "the first server's clock", func() (err error) { // This step may be restarting that node.
+		asked = time.Now()
+		resp, err = m.router(0).Do(ctx, http.MethodGet, "/healthz", nil, nil)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -131,7 +136,16 @@ func (m *Machine) checkClock(ctx context.Context) error {
 
 // createTemplate makes the template, unless it exists.
 func (m *Machine) createTemplate(ctx context.Context, share *bench.Share) error {
-	if _, err := m.router(0).Template(ctx, m.plan.Name); client.Code(err) != client.NotFound {
+	missing := false
+	err := m.keepTrying(ctx, "the list of templates", func() error { // This step may be restarting that node.
+		_, err := m.router(0).Template(ctx, m.plan.Name)
+		missing = client.Code(err) == client.NotFound
+		if missing {
+			return nil
+		}
+		return err
+	})
+	if err != nil || !missing {
 		return err
 	}
 	return share.CreateTemplate(ctx, m.cfg.Rootfs)
