@@ -92,3 +92,11 @@ No limit, seed or rule was eased. Without `--wide`, the load and the plan are as
 | `reboot` also wants each answer after a rebase to come from the new template's command. A guest's first link names its template. | It is the only rule that changed. **No spoiler tries the new clause.** |
 | In a rebuild, lone routers may stop by themselves, as nodes do, and owe no answer meanwhile. | recovery.md says that they do. |
 | `replace-routers` waits for the old processes to end, and fails if one does not. | See above. The same check must not freeze a successor beside its parent. Only seed 6404 had this. |
+
+## After the last fixes
+
+The same check was run once more on d2794e4e, which has the last sandbox build and the mended rule for rebases. The one who ran it had written some of the code.
+
+    sudo make check-promises CHECK='--wide --seed 6405 --rounds kill-nodes-that-share,kill-nodes-in-rebases,kill-node,freeze-node,lose-routers'
+
+It had 6,413 calls and 7 faults in 203 s, on 12 cores beside the suite. 87 rules held, none was broken, and 30 had no case, so the run did not pass as a whole. The judge noticed 70 of 95 spoilings.
