@@ -278,6 +278,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [true-benchmarks](true-benchmarks.md): holds that passed in a stopped guest, first wakes, floors and twins.
 - [baseline-of-format-9](baseline-of-format-9.md): every run of the mended benchmarks, before any work on speed.
 - [figures-of-format-10](figures-of-format-10.md): heavy wakes and `thrash` after that work, against their targets, and the runs that were spoiled.
+- [last-figures-of-format-10](last-figures-of-format-10.md): the same after the new scheduler, one benchmark at a time, and a scattered actor that ages.
 - [peer-and-floor](peer-and-floor.md): comparing a wake with unpatched gVisor, and with the least time possible.
 - [machines](machines.md): 4, 16 and 50 real machines, and why growth misses its target.
 - [fleet](fleet.md): 1,000 nodes and 2,000,000 actors on one machine, with a stand-in for the sandboxes.
