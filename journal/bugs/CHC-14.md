@@ -23,3 +23,7 @@ Such an actor has no acknowledged work unsaved, so its node could give it up. Th
 ## Cost
 
 None to the product.
+
+## Review
+
+A second reader found the old test wrong, and the new one as strict. It could still fail if a stall delays the start of that save by over 10 s.
