@@ -96,6 +96,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [catalog-servers](catalog-servers.md): the catalog has five named servers.
 - [backups](backups.md): backups of a running cluster.
 - [cold-tier](cold-tier.md): the cold tier.
+- [store-bytes](store-bytes.md): what every byte in the store is for, and the tidying of sleepers that are not yet cold.
+- [tidying-tested](tidying-tested.md): a second reader tries tidying, crowded fills and far sweeps.
 - [exports](exports.md): exporting and importing one actor.
 - [mirrors](mirrors.md): the reviewers keep the indexes, and answer for them.
 - [cold-claims](cold-claims.md): claims on the cold tier.
@@ -129,6 +131,11 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [verify](verify.md): recording what clients see under faults, and the result of every such check.
 - [promises-check](promises-check.md): checking the frozen list of promises after the fixes, with every run and every broken rule.
 - [record-of-format-10](record-of-format-10.md): records of clients with lone routers, shared memory, sweeps and rebases, and what keeps the whole check from passing.
+- [whole-check](whole-check.md): the first whole check in which every rule held, how near each limit came, and why a check of the store can be slow.
+- [last-check](last-check.md): the whole check of d943f55a, why two requests were overtaken and a takeover was late, and the verdict on each promise.
+- [fixes-by-format](fixes-by-format.md): the fixes of formats 5 to 10, which the changelog leaves out.
+- [varied-in-turn](varied-in-turn.md): `packed --varied` on formats 8 and 10, three runs each.
+- [older-figures](older-figures.md): the figures of earlier commits that the page of benchmarks once had.
 - [short-records](short-records.md): records of about ten minutes for format 9, and a node that stopped with no cause.
 - [records-across-disks](records-across-disks.md): records of clients through rebuilds, backups, full stores, and old or damaged disks.
 - [record-of-format-8](record-of-format-8.md): records of clients under faults, after the fixes that made format 8.
@@ -224,6 +231,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [sweeps](sweeps.md): loading all of a heavy guest's memory at once, when to do so, and why the disk is now the limit.
 - [file-sweeps](file-sweeps.md): reading an actor's files in bulk, once its misses have paid for that.
 - [far-sweeps](far-sweeps.md): sweeping through store servers and the disk cache, and why placement was left alone.
+- [crowded-fills](crowded-fills.md): fills that undid each other, what kept a far guest from its sweep on real links, and a server's three reads for one fault.
+- [aging](aging.md): why a swept actor woke more slowly as it aged, and the three changes that keep it near a young one.
 - [heavy-tails](heavy-tails.md): what a wake of 400 MiB waits for once it is swept, and how near it is to the disk's limit.
 - [breaking-sweeps](breaking-sweeps.md): trying to break sweeps of memory, and a parking that loaded its guest again.
 - [breaking-shared-memory](breaking-shared-memory.md): trying to break the memory that forks share, and three older faults of gVisor.
@@ -234,7 +243,9 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [small-wakes](small-wakes.md): where the CPU time of one small wake goes.
 - [small-actors](small-actors.md): what makes the tail of a small wake, and when such an actor is loaded whole.
 - [placement-by-speed](placement-by-speed.md): a slow or busy node leaves wakes to others.
+- [going-home](going-home.md): a large actor that has strayed goes back to its packs, and when it waits for a worker there.
 - [small-tails](small-tails.md): a node with no free core declines wakes, and a small node lends its own RAM to guests.
+- [room-for-wakes](room-for-wakes.md): a small node makes room ahead of its wakes, and loads small actors whole on free RAM.
 - [router-cache](router-cache.md): routers remember where actors are held, and keep their connections.
 - [held-sleepers](held-sleepers.md): a node keeps its sleepers.
 - [kept-connections](kept-connections.md): using one connection to a guest for several requests, without ever sending one twice.
@@ -267,6 +278,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 
 ## Reading the code
 
+- [packages-of-registry-and-gate](packages-of-registry-and-gate.md): what left `registry` and `node`, the cycles that kept the rest, and why some old code stays.
+- [older-checks](older-checks.md): each rule of the checks in test/verify, beside what else judges it.
 - [readability](readability.md): why the packages were regrouped, and how often a newcomer found the file that decides a behaviour.
 - [actor-states](actor-states.md): named states for a node's actor.
 - [explicit-quorums](explicit-quorums.md): quorums are arguments, and the registry has a type for each subject.
@@ -279,6 +292,8 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [baseline-of-format-9](baseline-of-format-9.md): every run of the mended benchmarks, before any work on speed.
 - [figures-of-format-10](figures-of-format-10.md): heavy wakes and `thrash` after that work, against their targets, and the runs that were spoiled.
 - [last-figures-of-format-10](last-figures-of-format-10.md): the same after the new scheduler, one benchmark at a time, and a scattered actor that ages.
+- [round-end-figures](round-end-figures.md): heavy wakes and `packed --varied` once sweeps age less, with a slower `full` and the spoiled runs.
+- [testing-wakes](testing-wakes.md): trials of batched sweeps, going home, and the bound on RAM with room for small wakes.
 - [peer-and-floor](peer-and-floor.md): comparing a wake with unpatched gVisor, and with the least time possible.
 - [machines](machines.md): 4, 16 and 50 real machines, and why growth misses its target.
 - [fleet](fleet.md): 1,000 nodes and 2,000,000 actors on one machine, with a stand-in for the sandboxes.
@@ -287,7 +302,10 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [fleet-collapse](fleet-collapse.md): why a fleet of 1,000 nodes collapses.
 - [full-count](full-count.md): the steps of the run at the full count.
 - [where-the-time-goes](where-the-time-goes.md): the limit, the tail and what the machines did, at the full count and at the real size.
+- [cells](cells.md): several clusters behind a front that stores nothing.
+- [breaking-cells](breaking-cells.md): real cells under faults, and a stream that hung at a frozen router.
 - [hundredth](hundredth.md): real sizes and real ratios together, on real machines.
+- [hundredth-again](hundredth-again.md): the old build and the new in turn, on one fill of the hundredth.
 - [fleet-costs](fleet-costs.md): what 1,000 nodes cost at rest, and after an outage.
 - [outages-make-no-work](outages-make-no-work.md): fewer connections and takeovers while the store is down, and a mended fleet.
 - [partial-cuts](partial-cuts.md): a node that cannot serve takes no wakes.

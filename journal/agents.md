@@ -8,7 +8,7 @@ With 27 agents on a worker, a turn costs 4.0 to 5.4 CPU-seconds and stores 7 to 
 
     make agents-rootfs && bin/torpor bench agents
 
-[docs/benchmarks.md](../docs/benchmarks.md#agents-a-coding-agent-inside-each-actor) describes the workload, and [docs/waiting.md](../docs/waiting.md#a-models-words) the two rules.
+[The workloads' page](../internal/lab/bench/README.md#agents-a-coding-agent-inside-each-actor) describes the workload, and [docs/waiting.md](../docs/waiting.md#a-models-words) the two rules.
 [waiting](waiting.md) and [waiting-in-the-sentry](waiting-in-the-sentry.md) have the designs that let an actor wait with no worker.
 
 ## Before

@@ -8,6 +8,8 @@ Three of our four targets are met. The number of packs misses its target in two 
 
     go test -v -timeout 30m -run OldActor ./internal/storage/checkpoint -scale 16 -variant-cycles 2500
 
+An actor that is swept at every wake has [other rules](aging.md).
+
 ## The problem
 
 Each save leaves dead pages in old packs, and scatters what the next wake reads. We set four

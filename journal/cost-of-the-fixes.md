@@ -8,7 +8,7 @@
     sudo bin/torpor bench packed --scale 0.05 --per-worker 14 --duration 40s -- --node-memory 691MiB
     sudo bin/torpor bench thrash --scale 0.05 --nodes 1 --duration 36s
 
-Each run played both commands, which are shorter than the 60 and 48 s of [the benchmarks' page](../docs/benchmarks.md#packed-thrash-storm-real-ratios). Times are in milliseconds.
+Each run played both commands, which are shorter than the 60 and 48 s of [the benchmarks' page](older-figures.md#packed-thrash-storm-real-ratios). Times are in milliseconds.
 
 | run | commit | `packed`'s requests | p50 / p90 / p99 | from `disk`, p50 / p99 | `remote`, p50 / p99 | `thrash` |
 |---|---|---|---|---|---|---|

@@ -114,7 +114,7 @@ So a test may pay for what the edit before it left undone, while its warm time i
 there were four such runs, and others took up to 15 s, in both actors at the same time, which we put down to the machine.
 
 **Workers.** They served for 16 to 31% of the time, and four of them seldom made a request wait. With one or two on a node they would set the tail:
-[docs/benchmarks.md](../docs/benchmarks.md#the-crowd-on-a-running-cluster) has the odds.
+[The workloads' page](../internal/lab/bench/README.md#the-crowd-on-a-running-cluster) has the odds.
 
 ## The trim after the quicker handoff
 

@@ -18,7 +18,7 @@ So a difference of less than a factor of two between two single runs shows littl
 
 | command | after `sudo bin/torpor bench`, and before `-- --deny-egress 0.0.0.0/0`, unless it is whole | requests in a run |
 |---|---|---|
-| 1 | `workspace --crowd --keep crowd.json --prefetch 0,1s --duration 2m`, on [a running cluster](../docs/benchmarks.md#the-crowd-on-a-running-cluster) whose nodes deny egress | about 190 in each phase |
+| 1 | `workspace --crowd --keep crowd.json --prefetch 0,1s --duration 2m`, on [a running cluster](../internal/lab/bench/README.md#the-crowd-on-a-running-cluster) whose nodes deny egress | about 190 in each phase |
 | 2 | `workspace --kinds KIND --tiers store,disk --wakes 40` | 40 in each tier, so the p99 is the worst. A warm time is the median of 3 |
 | 3 | `go test ./test/files -run '^$' -bench 'RestoreWithWatches/^10000$' -benchtime 15x`. We copied this benchmark to the old code | 15 |
 | 4 | `full --node --tiers store --wakes 240` | 240 |

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
@@ -55,7 +55,7 @@ func (g *grownStore) announceOlder() {
 	for _, s := range g.older {
 		holdsData := func() bool { return seaweed.HoldsData(s.Config.Dir) }
 		announcers.Go(func() {
-			_ = registry.KeepAnnouncing(ctx, []string{g.registry.Addr()}, g.Keys, s.StoreServer, holdsData)
+			_ = storelist.KeepAnnouncing(ctx, []string{g.registry.Addr()}, g.Keys, s.StoreServer, holdsData)
 		})
 	}
 	reg := g.registry.Connect(g.t)

@@ -19,6 +19,7 @@ var sections = []struct {
 }{
 	{"Use a cluster:", []string{"actor", "template", "status", "tenant", "token", "secret", "webhook", "mcp", "env"}},
 	{"Run a cluster:", []string{"up", "cluster", "node", "router", "registry", "store", "backup", "build", "ready", "upgrade", "doctor"}},
+	{"Run several clusters as one:", []string{"cells", "front"}},
 	{"Test and measure:", []string{"verify", "bench", "sim"}},
 	{"Other:", nil},
 }

@@ -139,17 +139,22 @@ func routerFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
 	flags.IPNetSliceVar(&cfg.TrustedProxies, "trusted-proxies", nil,
 		"`ranges`, such as 10.0.0.0/24, of the proxies whose X-Forwarded-For and X-Forwarded-Proto E2B's previews get")
 	flags.BoolVar(&cfg.E2BBackground, "e2b-background", true, "let new E2B sandboxes go on with their work while no call is open")
-	// --tls-cert hides clients' tokens and data from the network. It is off because it needs a certificate. Turn it on whenever
-	// clients come from another machine, unless a proxy ends TLS. It has no gain to measure. See journal/front-door.md.
-	flags.StringVar(&cfg.TLSCert, "tls-cert", "",
-		"serve HTTPS with the certificate chain in this PEM `file`, which is read again when it changes")
-	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `file` of its key")
+	tlsFlags(flags, cfg)
 	flags.DurationVar(&cfg.Stall, "stall", 0, "for tests: how long a client may stall")
 	flags.MarkHidden("stall")
 	flags.StringVar(&cfg.Store, "store", "", "a `folder` or s3://BUCKET that all nodes share, instead of store servers")
 	// --cold-store keeps a long sleeper in one copy's bytes, and not in three. It is empty because it needs a bucket. Set it when
 	// most actors sleep for days, and their first wake may take a little longer. See journal/cold-tier.md.
 	flags.StringVar(&cfg.ColdStore, "cold-store", "", "the `s3://BUCKET` to which cold actors move; without it they are only compacted")
+}
+
+// tlsFlags adds those of routerFlags that `torpor front` has too.
+func tlsFlags(flags *pflag.FlagSet, cfg *daemon.Config) {
+	// --tls-cert hides clients' tokens and data from the network. It is off because it needs a certificate. Turn it on whenever
+	// clients come from another machine, unless a proxy ends TLS. It has no gain to measure. See journal/front-door.md.
+	flags.StringVar(&cfg.TLSCert, "tls-cert", "",
+		"serve HTTPS with the certificate chain in this PEM `file`, which is read again when it changes")
+	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `file` of its key")
 }
 
 // checkNodeFlags checks the flags that nodeFlags added, and makes their paths absolute.

@@ -14,9 +14,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/daemon"
-	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/registry/server"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
@@ -114,7 +114,7 @@ func (g *grownStore) keepLists(servers []*storetest.Server, n int) (stop func())
 	join := []string{g.registry.Addr()}
 	for _, s := range servers {
 		save := func(list actor.StoreList) error { return roster.Keep(s.Dir, list) }
-		running.Go(func() { _ = registry.KeepStoreList(ctx, join, g.Keys, s.Addr, roster.Kept(s.Dir), save) })
+		running.Go(func() { _ = storelist.KeepStoreList(ctx, join, g.Keys, s.Addr, roster.Kept(s.Dir), save) })
 		storetest.Eventually(g.t, func() error {
 			if kept := roster.Kept(s.Dir); len(kept.Servers) != n {
 				return fmt.Errorf("%s has kept %v", s.Name, kept)

@@ -21,7 +21,7 @@ func init() {
 		simCommand("storm", "Steady, and 15,000 cold actors wake within a minute"),
 		simCommand("stall", "Steady, and the 50 busiest machines stop for 20 s"),
 		simCommand("thrash", "The worst order for LRU, at up to twice what the workers can serve"),
-		simFaultsCommand, simCompareCommand)
+		simFaultsCommand, simCellsCommand, simCompareCommand)
 }
 
 // simCommand returns the constructor of the command that runs one scenario.
@@ -55,6 +55,7 @@ func simCommand(scenario, short string) func() *cobra.Command {
 
 		f.IntVar(&c.Cores, "cores", c.Cores, "of each machine")
 		f.IntVar(&c.Slow, "slow", 0, "machines that compute at half speed")
+		f.IntVar(&c.Apart, "apart", 0, "copies of each actor, of three, that have no node beside them")
 		f.Var((*size)(&c.NodeMemory), "node-memory", "each node's RAM for guests; unless it is given, they hold a fifth of the active actors")
 		f.Var((*size)(&c.NodeCache), "node-cache", "each node's disk cache")
 		link := f.Float64("link", c.Link*8/1e9, "each machine's link, in `Gbit/s`")
@@ -67,6 +68,7 @@ func simCommand(scenario, short string) func() *cobra.Command {
 		f.Var((*size)(&c.Actor.WorkingSet), "working-set", "what a wake fetches ahead")
 		f.Var((*size)(&c.Actor.Fresh), "fresh", "what a request reads at new places")
 		f.IntVar(&c.Actor.Faults, "faults", c.Actor.Faults, "the serial reads that this takes")
+		f.IntVar(&c.Actor.FileFaults, "file-faults", 0, "serial reads of files in each request, which no fill spares")
 		f.Var((*size)(&c.Actor.Stored), "stored", "what a checkpoint stores for each request")
 		f.DurationVar(&c.Costs.Restore, "restore", c.Costs.Restore, "the time to restore a sandbox")
 		f.DurationVar(&c.Costs.Load, "load", c.Costs.Load, "the time to load a working set that has arrived")

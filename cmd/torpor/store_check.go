@@ -13,6 +13,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/service/upkeep"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -50,7 +51,7 @@ func storeCheckCommand() *cobra.Command {
 		if access.store != "" {
 			storeCopies = 1
 		}
-		check := registry.SharedCheck{Store: access.store, Want: cmp.Or(int(*want), storeCopies)}
+		check := storelist.SharedCheck{Store: access.store, Want: cmp.Or(int(*want), storeCopies)}
 		if *cancel {
 			return reg.StoreChecks().End(ctx, storecheck.NameOf(check))
 		}
@@ -78,7 +79,7 @@ type checkableStore = upkeep.CheckableStore
 // checkSteadyStore is c.Check, but it begins again if that fails while the list of servers changes. Such a change breaks off
 // listings and calls, so the failure may say nothing of the data.
 func checkSteadyStore(
-	ctx context.Context, c upkeep.Cluster, st checkableStore, storeCopies int, check registry.SharedCheck,
+	ctx context.Context, c upkeep.Cluster, st checkableStore, storeCopies int, check storelist.SharedCheck,
 ) (storecheck.Summary, error) {
 	const tries, pause = 8, 250 * time.Millisecond // The pause lets the news of a change arrive.
 	servers, ok := st.(*replica.Store)

@@ -12,6 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/service/upkeep"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -54,7 +55,7 @@ func TestACheckPassesThoughTheListOfServersChanges(t *testing.T) {
 		st.SetServers(servers.List())
 		return servers.List(), nil
 	}
-	summary, err := checkSteadyStore(t.Context(), upkeep.Cluster{Registry: reg, Keys: servers.Keys}, st, 3, registry.SharedCheck{Want: 3})
+	summary, err := checkSteadyStore(t.Context(), upkeep.Cluster{Registry: reg, Keys: servers.Keys}, st, 3, storelist.SharedCheck{Want: 3})
 	if err != nil || len(summary.Problems) > 0 {
 		t.Errorf("the check has found %v: %v", summary.Problems, err)
 	}
@@ -66,7 +67,7 @@ func TestTheCheckCountsTheCopiesOfTheCatalogAndTheKey(t *testing.T) {
 	servers, st, reg := storeWithACatalog(t)
 	expect := func(want ...string) {
 		t.Helper()
-		summary, err := upkeep.Cluster{Registry: reg, Keys: servers.Keys}.Check(ctx, st, 3, registry.SharedCheck{Want: 3})
+		summary, err := upkeep.Cluster{Registry: reg, Keys: servers.Keys}.Check(ctx, st, 3, storelist.SharedCheck{Want: 3})
 		rig.Check(t, err)
 		var failed []string
 		for _, f := range summary.Problems {

@@ -167,12 +167,16 @@ func routerArgs(node daemon.Config) []string {
 
 // nextSteps returns the commands for a user to try first. They never include the token, because the text may go to a log.
 func nextSteps(program, dir string) string {
-	torpor := shellWord(program)
-	sudo := ""
+	const steps = "  eval \"$(%s env --dir %s)\"\n  %s actor create work\n  %[3]s actor shell work\n"
+	return fmt.Sprintf(steps, torporWithRights(program), shellWord(dir), shellWord(program))
+}
+
+// torporWithRights returns the words with which the user's shell runs a program with this process's rights.
+func torporWithRights(program string) string {
 	if os.Getenv("SUDO_USER") != "" {
-		sudo = "sudo "
+		return "sudo " + shellWord(program)
 	}
-	return fmt.Sprintf("  eval \"$(%s%s env --dir %s)\"\n  %[2]s actor create work\n  %[2]s actor shell work\n", sudo, torpor, shellWord(dir))
+	return shellWord(program)
 }
 
 // flagText returns a flag's value in a form that its Set accepts. A list's own String adds brackets, which Set would keep.

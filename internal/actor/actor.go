@@ -66,6 +66,12 @@ const TemplateFence Fence = 0
 // PageSize is the unit in which memory and disks are tracked.
 const PageSize = 4096
 
+// A PageRun is the bytes of consecutive pages.
+type PageRun struct {
+	First uint32 // First is the number of the first page.
+	Data  []byte
+}
+
 // Nonce is a random number that an incarnation draws. A registry that has been put back gives out
 // fences again, and then only their nonces keep the packs of two incarnations apart. A template has none.
 type Nonce uint32

@@ -33,6 +33,7 @@ type ColdBeat struct {
 // Cooled says what has been done for an actor that has slept for long. See docs/cold-tier.md.
 type Cooled struct {
 	// Checkpoint is the head that Moves and Stage describe. They say nothing of any later head.
+	// If it is the head's number, and Stage is Uncooled, the head has been tidied or needs no tidying.
 	Checkpoint Epoch
 	// Moves counts how often that checkpoint has been written anew. Each time has raised the fence by one.
 	Moves uint64

@@ -20,6 +20,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -210,8 +211,8 @@ func (d Destination) put(ctx context.Context, o store.Object, payload []byte) er
 
 // checkpoints returns those that a backup's keys name, and counts its actors and templates.
 func (d Destination) checkpoints(ctx context.Context, s Summary) (all []registry.Named, count registry.Contents, err error) {
-	err = d.catalog().Pages(s.Pages)(ctx, func(c registry.Change) error {
-		named, err := c.Named(&count)
+	err = d.catalog().Pages(s.Pages)(ctx, func(c kv.Change) error {
+		named, err := registry.NamedBy(c, &count)
 		all = append(all, slices.DeleteFunc(named, func(n registry.Named) bool { return n.Root.IsZero() || s.lacksFallback(n.What) })...)
 		return err
 	})

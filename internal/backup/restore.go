@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -35,17 +36,17 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 	floor := floorAfter(slices.AppendSeq([]Summary{s}, maps.Values(others)), now)
 	s.Generation = floor / registry.GenerationSpan // The first start begins the next one, which has the floor.
 	restored := registry.Restored{Name: nameOf(uint64(now.Unix())) + "-" + strings.ToLower(rand.Text()[:4]), Held: true}
-	keys := func(ctx context.Context, each func(registry.Change) error) error {
+	keys := func(ctx context.Context, each func(kv.Change) error) error {
 		if err := each(restored.Key()); err != nil {
 			return err
 		}
 		restore := registry.Restoring(floor, s.Began, now)
-		return d.catalog().Pages(s.Pages)(ctx, func(c registry.Change) error {
+		return d.catalog().Pages(s.Pages)(ctx, func(c kv.Change) error {
 			c, err := restore(c)
 			if err != nil || c.Deleted {
 				return err
 			}
-			if c, err = c.WithoutFallbacks(s.lacksFallback); err != nil {
+			if c, err = registry.WithoutFallbacks(c, s.lacksFallback); err != nil {
 				return err
 			}
 			return each(c)
@@ -141,8 +142,8 @@ func ReadStopped(ctx context.Context, st store.ObjectStore, keys *trust.Keys) (*
 	if err != nil {
 		return nil, nil, err
 	}
-	return found, key, found.Each(ctx, func(c registry.Change) error {
-		if c.NamesALog() {
+	return found, key, found.Each(ctx, func(c kv.Change) error {
+		if registry.NamesALog(c) {
 			return ErrNotStopped
 		}
 		return nil

@@ -9,7 +9,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
@@ -32,7 +32,7 @@ func TestAGrowthRefusesACatalogThatLacksANodesLastStep(t *testing.T) {
 	st, key := newFolder(t), &pack.Key{1}
 	_, err = datakey.Repair(ctx, st, server.Keys, key)
 	Must(t, err)
-	keys := func(ctx context.Context, each func(registry.Change) error) error {
+	keys := func(ctx context.Context, each func(kv.Change) error) error {
 		return reg.Catalog().LastingKeys(ctx, each)
 	}
 	Must(t, catalog.Catalog{Store: st, Key: key}.Seed(ctx, reg.Identity(), 1, rec.Revision, keys))
@@ -58,7 +58,7 @@ func TestARestoreMakesNoClusterOfABackupThatAPruneHasDeleted(t *testing.T) {
 	Must(t, reg.Templates().Commit(ctx, actor.Template{Name: "box", UID: uid, Root: files}, nil))
 	// A prune that began before the restore has deleted this backup's summary and its pack, but not yet its pages.
 	pruned := Summary{Began: time.Now(), Cluster: "cluster", Generation: 1, Revision: 1}
-	pruned.Pages, err = d.catalog().PutPages(ctx, 1<<pageBits, func(ctx context.Context, each func(registry.Change) error) error {
+	pruned.Pages, err = d.catalog().PutPages(ctx, 1<<pageBits, func(ctx context.Context, each func(kv.Change) error) error {
 		return reg.Catalog().LastingKeys(ctx, each)
 	})
 	Must(t, err)

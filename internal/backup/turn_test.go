@@ -8,7 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -45,7 +45,7 @@ func addBackup(t *testing.T, d Destination, needs ...actor.PackID) Summary {
 	number, err := d.takeNumber(t.Context(), time.Now())
 	Must(t, err)
 	s := Summary{Name: nameOf(number), Began: time.Now(), Cluster: "cluster", Generation: 1, Revision: int64(number)}
-	s.Pages, err = d.catalog().PutPages(t.Context(), number<<pageBits, func(context.Context, func(registry.Change) error) error { return nil })
+	s.Pages, err = d.catalog().PutPages(t.Context(), number<<pageBits, func(context.Context, func(kv.Change) error) error { return nil })
 	Must(t, err)
 	c := newCopier(nil, d.Store, d.Key, new(Progress))
 	for _, id := range needs {

@@ -67,7 +67,7 @@ func TestAWriterShowsThatItIsAliveWhileItCatchesUp(t *testing.T) {
 	}
 }
 
-// signsOfLife is a registry.Follower that calls seen when a writer shows itself.
+// signsOfLife is a kv.Follower that calls seen when a writer shows itself.
 type signsOfLife struct {
 	stretch
 	seen func()

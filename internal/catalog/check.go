@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -96,7 +97,7 @@ type storedHeader struct {
 
 // checkReplacement returns ErrStoreBehind if the snapshot that has replaced the mark's segment is of another history.
 // Its claim can no longer be looked up. But all the marks that have passed its end, with no segment since, name the same segment.
-func checkReplacement(snapshot header, mark registry.Mark) error {
+func checkReplacement(snapshot header, mark kv.Mark) error {
 	if snapshot.To <= mark.Reached && snapshot.Logged != mark.ClaimID {
 		return storeIsBehind("its catalog lacks the changes up to revision %d", mark.Logged)
 	}
@@ -109,7 +110,7 @@ func storeIsBehind(format string, args ...any) error {
 }
 
 // checkClaims returns ErrBehind if the catalog ends in a claim that the registry has not made.
-func checkClaims(ctx context.Context, reg *registry.Registry, end End, state registry.CatalogState) error {
+func checkClaims(ctx context.Context, reg *registry.Registry, end End, state kv.CatalogState) error {
 	if numberOf(end.Generation, end.Number) > numberOf(state.Generation, state.Claims) {
 		return fmt.Errorf("%w: the store has claim %d of generation %d, and the registry ends at claim %d of generation %d",
 			ErrBehind, end.Number, end.Generation, state.Claims, state.Generation)
@@ -119,14 +120,14 @@ func checkClaims(ctx context.Context, reg *registry.Registry, end End, state reg
 
 // checkHistory looks for the catalog's last claim in the registry's history. That is for a registry that was put back
 // under running nodes, whose claims may have let its counter catch up. No writer raises the mark of such a registry.
-func checkHistory(ctx context.Context, reg *registry.Registry, end End, state registry.CatalogState) error {
+func checkHistory(ctx context.Context, reg *registry.Registry, end End, state kv.CatalogState) error {
 	sameGeneration := end.Claim != "" && end.Generation == state.Generation
 	if !sameGeneration || end.Revision < state.Reached {
 		return nil
 	}
 	if end.Revision <= state.Revision {
 		id, err := reg.Catalog().ClaimAt(ctx, end.Revision)
-		if errors.Is(err, registry.ErrCompacted) || err == nil && id == end.Claim {
+		if errors.Is(err, kv.ErrCompacted) || err == nil && id == end.Claim {
 			return nil
 		}
 		if err != nil {
@@ -137,7 +138,7 @@ func checkHistory(ctx context.Context, reg *registry.Registry, end End, state re
 }
 
 // listsMark reports whether objects has the segment at which the mark was logged, or a snapshot that began no earlier.
-func listsMark(objects []store.Object, state registry.CatalogState) bool {
+func listsMark(objects []store.Object, state kv.CatalogState) bool {
 	number := numberOf(state.Generation, state.Claim)
 	return slices.ContainsFunc(objects, func(o store.Object) bool {
 		replaces := o.Kind == kindSnapshot && o.Number >= number && generationOf(o) == state.Generation
@@ -147,7 +148,7 @@ func listsMark(objects []store.Object, state registry.CatalogState) bool {
 
 // checkPrevious returns ErrStoreBehind if the store no longer has the segment at which a writer's mark was logged.
 // The store has then been put back under that writer, and a new segment would follow a gap.
-func (c Catalog) checkPrevious(ctx context.Context, generation uint64, mark registry.Mark) error {
+func (c Catalog) checkPrevious(ctx context.Context, generation uint64, mark kv.Mark) error {
 	c = c.under(store.Quorum{SkipSilent: true})
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
@@ -159,7 +160,7 @@ func (c Catalog) checkPrevious(ctx context.Context, generation uint64, mark regi
 		return nil
 	}
 	// It has probably been pruned.
-	state := registry.CatalogState{Generation: generation, Mark: mark}
+	state := kv.CatalogState{Generation: generation, Mark: mark}
 	return repeatIfStoreBehind(func() error {
 		objects, err := c.list(ctx)
 		if err != nil || listsMark(objects, state) {
@@ -176,7 +177,7 @@ func (c Catalog) checkPrevious(ctx context.Context, generation uint64, mark regi
 //
 // It returns ErrBehind if the store has a change from a time in which this registry was idle. That is the work of a copy
 // of the registry. The counters cannot show it, since an idle registry uses up claims and revisions without any segment.
-func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state registry.CatalogState) (replacement storedHeader, _ error) {
+func (c Catalog) checkMark(ctx context.Context, objects []store.Object, state kv.CatalogState) (replacement storedHeader, _ error) {
 	if state.Reached == 0 {
 		return storedHeader{}, nil
 	}
@@ -243,6 +244,6 @@ func (c Catalog) IsFinal(err error) bool {
 		_, single := c.Store.(store.Scanner)
 		return single
 	}
-	final := []error{ErrBehind, ErrForeign, ErrSuperseded, ErrInUse, registry.ErrReplaced}
+	final := []error{ErrBehind, ErrForeign, ErrSuperseded, ErrInUse, kv.ErrReplaced}
 	return slices.ContainsFunc(final, func(target error) bool { return errors.Is(err, target) })
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -88,7 +88,7 @@ func TestAWriterPutsNothingUntilACheckHasPassed(t *testing.T) {
 	running.Go(func() { _ = w.Run(ctx) })
 
 	r.awaitTrouble(before.Revision)
-	wantError(t, "a caller that gives up", w.Registry.AwaitCatalog(r.ctx, 0, true), registry.ErrCatalogStuck)
+	wantError(t, "a caller that gives up", w.Registry.AwaitCatalog(r.ctx, 0, true), kv.ErrCatalogStuck)
 	if r.state().Mark != before.Mark || !slices.Equal(r.everything(), objects) {
 		t.Fatal("a writer that could not check the registry has raised the mark, or put something")
 	}
@@ -302,7 +302,7 @@ func TestANodeThatLostTouchGetsNoAnswerFromAnOldRegistry(t *testing.T) {
 	r.record("key")
 	putBack()
 	_, _, err := w.Registry.Actors().Get(r.ctx, "early-0")
-	wantError(t, "a read", err, registry.ErrReplaced)
+	wantError(t, "a read", err, kv.ErrReplaced)
 	wantError(t, "the reason", w.Registry.WhyReplaced(), ErrBehind)
 }
 

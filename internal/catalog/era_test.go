@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -63,7 +63,7 @@ func TestALateInterimSegmentOfALostEraStaysOutOfTheCatalog(t *testing.T) {
 	thaw()
 	r.isCurrent()
 	Must(t, r.Check(r.ctx, r.reg))
-	if interim := r.state().Interim; interim != (registry.Mark{}) {
+	if interim := r.state().Interim; interim != (kv.Mark{}) {
 		t.Errorf("the lost history has set the interim mark to %+v", interim)
 	}
 }
@@ -127,8 +127,8 @@ func TestAWriterFollowsTheClaimsIntoAnotherNodesEra(t *testing.T) {
 	if mark := r.state().Mark; mark.Claim <= entered.first {
 		t.Errorf("the last segment has the claim %d, but the era begins at %d", mark.Claim, entered.first)
 	}
-	far := registry.Mark{Reached: 1 << 40}
-	wantError(t, "a claim of an earlier era", r.reg.Catalog().InEraOf(before).RaiseMark(r.ctx, far), registry.ErrEraOver)
+	far := kv.Mark{Reached: 1 << 40}
+	wantError(t, "a claim of an earlier era", r.reg.Catalog().InEraOf(before).RaiseMark(r.ctx, far), kv.ErrEraOver)
 	if r.state().Reached >= far.Reached {
 		t.Error("it has raised the mark")
 	}

@@ -9,13 +9,14 @@ import (
 	"sync"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 // changeSet has the latest change of each key, so it does not grow while the same actors keep running.
-type changeSet map[string]registry.Change
+type changeSet map[string]kv.Change
 
-func (s changeSet) sorted() []registry.Change {
-	return slices.SortedFunc(maps.Values(s), func(a, b registry.Change) int { return strings.Compare(a.Key, b.Key) })
+func (s changeSet) sorted() []kv.Change {
+	return slices.SortedFunc(maps.Values(s), func(a, b kv.Change) int { return strings.Compare(a.Key, b.Key) })
 }
 
 var errReplacedAsWriter = errors.New("another writer has taken over")
@@ -29,11 +30,11 @@ type feed struct {
 	since  int64
 
 	mu        sync.Mutex
-	claim     registry.Claim // claim is the latest, or zero if take has returned it.
-	claimed   changeSet      // claimed has the changes before claim.
-	unclaimed changeSet      // unclaimed has the changes after it.
-	passed    int64          // passed is the latest revision that the feed has been told of.
-	err       error          // err is why the feed has ended.
+	claim     kv.Claim  // claim is the latest, or zero if take has returned it.
+	claimed   changeSet // claimed has the changes before claim.
+	unclaimed changeSet // unclaimed has the changes after it.
+	passed    int64     // passed is the latest revision that the feed has been told of.
+	err       error     // err is why the feed has ended.
 }
 
 // follow starts a feed of the changes after a revision. It lasts until ctx ends.
@@ -68,8 +69,8 @@ func (f *feed) signal() {
 	}
 }
 
-// Changed implements registry.Follower.
-func (f *feed) Changed(c registry.Change) {
+// Changed implements kv.Follower.
+func (f *feed) Changed(c kv.Change) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.unclaimed) == 0 {
@@ -78,8 +79,8 @@ func (f *feed) Changed(c registry.Change) {
 	f.unclaimed[c.Key] = c
 }
 
-// Claimed implements registry.Follower.
-func (f *feed) Claimed(c registry.Claim) {
+// Claimed implements kv.Follower.
+func (f *feed) Claimed(c kv.Claim) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.err != nil || c.Revision <= f.since {
@@ -91,7 +92,7 @@ func (f *feed) Claimed(c registry.Claim) {
 	f.signal()
 }
 
-// WriterIs implements registry.Follower.
+// WriterIs implements kv.Follower.
 func (f *feed) WriterIs(writer string, revision int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -100,7 +101,7 @@ func (f *feed) WriterIs(writer string, revision int64) {
 	}
 }
 
-// Passed implements registry.Follower.
+// Passed implements kv.Follower.
 func (f *feed) Passed(revision int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -116,7 +117,7 @@ func (f *feed) position() int64 {
 
 // take moves the changes before the latest claim to into, and returns that claim. If there has been
 // none since the last call, the claim is zero, and the error says whether the feed has ended.
-func (f *feed) take(into changeSet) (registry.Claim, error) {
+func (f *feed) take(into changeSet) (kv.Claim, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	claim := f.claim
@@ -124,7 +125,7 @@ func (f *feed) take(into changeSet) (registry.Claim, error) {
 		return claim, f.err
 	}
 	maps.Copy(into, f.claimed)
-	f.claim = registry.Claim{}
+	f.claim = kv.Claim{}
 	f.claimed = changeSet{}
 	return claim, nil
 }
@@ -137,7 +138,7 @@ func (f *feed) hasUnclaimed() bool {
 }
 
 // takeUpTo is take for the first claim that is no earlier than revision. It waits for that.
-func (f *feed) takeUpTo(revision int64, into changeSet) (registry.Claim, error) {
+func (f *feed) takeUpTo(revision int64, into changeSet) (kv.Claim, error) {
 	for {
 		claim, err := f.take(into)
 		if err != nil || claim.Revision >= revision {

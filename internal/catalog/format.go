@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -94,11 +94,11 @@ type header struct {
 // contents is a decoded object.
 type contents struct {
 	header
-	changes []registry.Change
+	changes []kv.Change
 	size    int // size is the object's size in the store.
 }
 
-func appendChange(body []byte, c registry.Change) []byte {
+func appendChange(body []byte, c kv.Change) []byte {
 	body = binary.AppendUvarint(body, uint64(len(c.Key)))
 	body = append(body, c.Key...)
 	if c.Deleted {
@@ -143,7 +143,7 @@ func decodeBody(body []byte) (contents, error) {
 		if err != nil {
 			return contents{}, err
 		}
-		c.changes = append(c.changes, registry.Change{Key: string(key), Value: value, Deleted: !present})
+		c.changes = append(c.changes, kv.Change{Key: string(key), Value: value, Deleted: !present})
 		body = rest
 	}
 	return c, nil

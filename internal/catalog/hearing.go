@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -37,7 +37,7 @@ type markRises struct {
 
 // note takes in a state, and reports whether the registry has a writer at work.
 // One rise is not enough: it may be the last call of a writer that has yet to notice that the members have restarted.
-func (m *markRises) note(state registry.CatalogState) bool {
+func (m *markRises) note(state kv.CatalogState) bool {
 	switch {
 	case m.toPass == 0 || state.Revision < m.toPass:
 		*m = markRises{toPass: state.Revision}

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -307,7 +307,7 @@ func TestALoneNodeThatCrashedStartsWhileItsBucketRefusesPuts(t *testing.T) {
 	n := &node{Writer: w, store: st, done: make(chan struct{})}
 	r.run(n)
 	r.change("key")
-	wantError(t, "a change while the bucket refuses", w.Registry.AwaitCatalog(r.ctx, 0, true), registry.ErrCatalogStuck)
+	wantError(t, "a change while the bucket refuses", w.Registry.AwaitCatalog(r.ctx, 0, true), kv.ErrCatalogStuck)
 	st.heal()
 	r.await()
 	r.isCurrent()
@@ -323,7 +323,7 @@ func TestALoneNodeThatCrashedStartsWhileItsBucketRefusesPuts(t *testing.T) {
 // whyStopped returns why a node stops, given the error of its work. On a slow machine its client may lose touch
 // with the registry first. The check that follows then finds the fault, and stops the node by disowning the registry.
 func whyStopped(w *Writer, err error) error {
-	if err == nil || errors.Is(err, registry.ErrReplaced) {
+	if err == nil || errors.Is(err, kv.ErrReplaced) {
 		return w.Registry.WhyReplaced()
 	}
 	return err

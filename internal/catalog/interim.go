@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -114,7 +115,7 @@ func (w *Writer) putInterim(ctx context.Context, q store.Quorum, revision int64)
 }
 
 // changesUpTo returns the changes between a revision and a claim.
-func changesUpTo(ctx context.Context, reg *registry.Registry, after int64, claim registry.Claim) (changeSet, error) {
+func changesUpTo(ctx context.Context, reg *registry.Registry, after int64, claim kv.Claim) (changeSet, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &stretch{changes: changeSet{}, to: claim.Revision, stop: cancel}
@@ -125,7 +126,7 @@ func changesUpTo(ctx context.Context, reg *registry.Registry, after int64, claim
 	return s.changes, nil
 }
 
-// stretch is a registry.Follower that gathers the changes before one claim, and then calls stop.
+// stretch is a kv.Follower that gathers the changes before one claim, and then calls stop.
 type stretch struct {
 	changes changeSet
 	to      int64 // to is the claim's revision.
@@ -133,23 +134,23 @@ type stretch struct {
 	whole   bool
 }
 
-// Changed implements registry.Follower.
-func (s *stretch) Changed(c registry.Change) {
+// Changed implements kv.Follower.
+func (s *stretch) Changed(c kv.Change) {
 	if !s.whole {
 		s.changes[c.Key] = c
 	}
 }
 
-// Claimed implements registry.Follower.
-func (s *stretch) Claimed(c registry.Claim) {
+// Claimed implements kv.Follower.
+func (s *stretch) Claimed(c kv.Claim) {
 	if c.Revision == s.to {
 		s.whole = true
 		s.stop()
 	}
 }
 
-// WriterIs implements registry.Follower.
+// WriterIs implements kv.Follower.
 func (*stretch) WriterIs(string, int64) {}
 
-// Passed implements registry.Follower.
+// Passed implements kv.Follower.
 func (*stretch) Passed(int64) {}

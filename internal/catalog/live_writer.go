@@ -7,7 +7,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -17,7 +17,7 @@ import (
 //
 // Neither of two nodes that start together answers an inquiry. So each puts its own name in it, and only the last to do so goes on.
 // This spares a node that runs from being stopped by a copy. Safety rests on tenures, since a frozen node cannot answer.
-func (c Catalog) RefuseLiveWriter(ctx context.Context, state registry.CatalogState) error {
+func (c Catalog) RefuseLiveWriter(ctx context.Context, state kv.CatalogState) error {
 	if state.Writer == "" && state.Claim == 0 {
 		return nil // The registry has just been founded or rebuilt.
 	}

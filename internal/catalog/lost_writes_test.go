@@ -8,6 +8,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -54,8 +55,8 @@ func TestNoAnswerLeavesForADeliveryThatTheRegistryHasLost(t *testing.T) {
 			if compacted {
 				r.compact(r.ctx)
 			}
-			wantError(t, "the wait for the catalog", node.AwaitRecorded(r.ctx, rec.Revision), registry.ErrReplaced)
-			wantError(t, "the confirmation", node.Steps().Confirm(r.ctx, rec), registry.ErrReplaced)
+			wantError(t, "the wait for the catalog", node.AwaitRecorded(r.ctx, rec.Revision), kv.ErrReplaced)
+			wantError(t, "the confirmation", node.Steps().Confirm(r.ctx, rec), kv.ErrReplaced)
 		})
 	}
 }

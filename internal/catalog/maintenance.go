@@ -96,7 +96,7 @@ func (u *maintenance) step(ctx context.Context) error {
 	if u.pruned || u.snapshot.number == 0 {
 		return nil
 	}
-	gaps, err := u.Registry.Gaps(ctx)
+	gaps, err := u.Registry.Stores().Gaps(ctx)
 	if err != nil {
 		return err
 	}

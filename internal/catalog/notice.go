@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -20,7 +20,7 @@ import (
 //     That is in a later era, so no reader uses the other.
 
 // giveNotice does rule 1 for the snapshot that is named for the claim first, and ends at the claim last.
-func (o *output) giveNotice(ctx context.Context, first, last registry.Claim) error {
+func (o *output) giveNotice(ctx context.Context, first, last kv.Claim) error {
 	if o.checkTenure == nil {
 		return nil
 	}
@@ -100,7 +100,7 @@ func (w *Writer) isRival(ctx context.Context, o store.Object) (bool, error) {
 		return true, nil
 	}
 	id, err := w.Registry.Catalog().ClaimAt(ctx, notice.To)
-	if err != nil && !errors.Is(err, registry.ErrCompacted) {
+	if err != nil && !errors.Is(err, kv.ErrCompacted) {
 		return false, fmt.Errorf("look for the claim of %s: %w", describe(o), err)
 	}
 	return id != notice.Claim, nil

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 // outage is what a standby has seen of a store that refuses the writer. While the store is down for everybody, a new writer
@@ -17,7 +17,7 @@ type outage struct {
 
 // excuses reports whether a writer that is overdue should stay all the same. One that is alive, and has reported trouble, gives way
 // only to a node that reaches the store. After an outage that they shared, it first gets idleTakeover in which to go on.
-func (o *outage) excuses(ctx context.Context, w *Writer, state registry.CatalogState) bool {
+func (o *outage) excuses(ctx context.Context, w *Writer, state kv.CatalogState) bool {
 	if state.Trouble == "" || w.hasLeft(ctx, state.Writer) {
 		return false
 	}

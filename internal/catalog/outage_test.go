@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -22,7 +22,7 @@ func TestALivingWriterIsNotReplacedWhileNobodyReachesTheStore(t *testing.T) {
 		st.unread.Store(true)
 	}
 	r.change("key")
-	wantError(t, "the outage", r.reg.AwaitCatalog(r.ctx, 0, true), registry.ErrCatalogStuck)
+	wantError(t, "the outage", r.reg.AwaitCatalog(r.ctx, 0, true), kv.ErrCatalogStuck)
 
 	before := r.state().Writer
 	r.run(&node{Writer: standby, store: st, done: make(chan struct{})})

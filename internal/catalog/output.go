@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -41,7 +42,7 @@ type output struct {
 }
 
 // add adds a change, and puts a part if there are enough for one.
-func (o *output) add(ctx context.Context, c registry.Change) error {
+func (o *output) add(ctx context.Context, c kv.Change) error {
 	o.header.Changed = max(o.header.Changed, c.Revision)
 	o.noteSave(c)
 	o.changes = appendChange(o.changes, c)
@@ -72,7 +73,7 @@ func (o *output) addAll(ctx context.Context, changes changeSet) error {
 }
 
 // finish puts the segment or the snapshot itself, which covers the revisions after from, up to the claim to.
-func (o *output) finish(ctx context.Context, kind store.Kind, claim uint64, from int64, to registry.Claim) error {
+func (o *output) finish(ctx context.Context, kind store.Kind, claim uint64, from int64, to kv.Claim) error {
 	point, err := o.reg.Catalog().PointAfter(ctx, to.Revision)
 	if err != nil {
 		return err

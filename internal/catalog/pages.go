@@ -3,12 +3,12 @@ package catalog
 import (
 	"context"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
 // Keys calls its function once with each of a registry's lasting keys. It stops at the first error.
-type Keys func(context.Context, func(registry.Change) error) error
+type Keys func(context.Context, func(kv.Change) error) error
 
 // PutPages stores keys as parts, which are numbered from first on. It returns their numbers.
 func (c Catalog) PutPages(ctx context.Context, first uint64, keys Keys) (numbers []uint64, _ error) {
@@ -20,7 +20,7 @@ func (c Catalog) PutPages(ctx context.Context, first uint64, keys Keys) (numbers
 		changes = changes[:0]
 		return err
 	}
-	err := keys(ctx, func(change registry.Change) error {
+	err := keys(ctx, func(change kv.Change) error {
 		changes = appendChange(changes, change)
 		if len(changes) < partBytes {
 			return nil

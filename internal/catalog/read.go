@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -178,7 +179,7 @@ func partsNumbered(numbers []uint64) []store.Object {
 // add takes in a segment or a snapshot, with its parts, and returns the size of them all. After an error, the Copy is unchanged.
 func (c *Copy) add(ctx context.Context, o store.Object, head contents) (size int, err error) {
 	parts := partsNumbered(head.Parts)
-	var changes []registry.Change
+	var changes []kv.Change
 	read := 0
 	err = c.catalog.readEach(ctx, parts, partsAtOnce, func(_ store.Object, part contents, err error) error {
 		if read >= head.Pages && c.newer != nil {
@@ -252,7 +253,7 @@ func (c *Copy) readSegments(ctx context.Context, segments []store.Object) error 
 // Each calls fn once with each key, in no particular order. It stops at fn's first error.
 //
 // Preconditions: the Copy came from Read.
-func (c *Copy) Each(ctx context.Context, fn func(registry.Change) error) error {
+func (c *Copy) Each(ctx context.Context, fn func(kv.Change) error) error {
 	err := c.catalog.readEach(ctx, partsNumbered(c.pages), partsAtOnce, func(_ store.Object, page contents, err error) error {
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -213,9 +214,9 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	}
 
 	var saved snapshot
-	var earlierGaps []registry.Gap
+	var earlierGaps []storelist.Gap
 	save := func(ctx context.Context) (revision int64, err error) {
-		if earlierGaps, err = b.Registry.Gaps(ctx); err != nil {
+		if earlierGaps, err = b.Registry.Stores().Gaps(ctx); err != nil {
 			return 0, err
 		}
 		saved, err = b.save(ctx, found.Generation, report.Generation)
@@ -306,13 +307,13 @@ func (b Rebuild) recordGap(ctx context.Context, read, generation uint64) error {
 	if err != nil {
 		return err
 	}
-	gap := registry.Gap{Before: numberOf(generation, 0), Heard: b.Heard()}
+	gap := storelist.Gap{Before: numberOf(generation, 0), Heard: b.Heard()}
 	for _, o := range objects {
 		if generationOf(o) == read {
 			gap.After = max(gap.After, o.Number)
 		}
 	}
-	return b.Registry.RecordGap(ctx, gap)
+	return b.Registry.Stores().RecordGap(ctx, gap)
 }
 
 // close ends the generation that was read.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
@@ -157,7 +158,7 @@ func TestADamagedCatalogIsRefusedAndChangesNothing(t *testing.T) {
 func TestAnObjectOpensUnderNoOtherNameAndWithNoBitChanged(t *testing.T) {
 	r := newRig(t)
 	o := store.Object{Kind: kindSegment, Number: 7}
-	_, err := r.put(r.ctx, o, header{To: 1}, appendChange(nil, registry.Change{Key: "a/secret"}))
+	_, err := r.put(r.ctx, o, header{To: 1}, appendChange(nil, kv.Change{Key: "a/secret"}))
 	Must(t, err)
 	sealed, err := store.ReadObject(r.ctx, r.Store, o, nil)
 	Must(t, err)
@@ -179,8 +180,8 @@ func TestAnObjectOpensUnderNoOtherNameAndWithNoBitChanged(t *testing.T) {
 }
 
 func FuzzDecodeBody(f *testing.F) {
-	put := appendChange([]byte("\x02{}"), registry.Change{Key: "a", Value: []byte("b")})
-	f.Add(appendChange(put, registry.Change{Key: "c", Deleted: true}))
+	put := appendChange([]byte("\x02{}"), kv.Change{Key: "a", Value: []byte("b")})
+	f.Add(appendChange(put, kv.Change{Key: "c", Deleted: true}))
 	f.Fuzz(func(t *testing.T, body []byte) { _, _ = decodeBody(body) })
 }
 
@@ -210,12 +211,12 @@ func TestARebuildRefusesWhatItsStoreServersHadHidden(t *testing.T) {
 func TestCheckTellsAnOldRegistryByItsHistoryOnceItsClaimsHaveCaughtUp(t *testing.T) {
 	r := newRig(t)
 	r.fill(1)
-	putSegment := func(c registry.Claim) {
+	putSegment := func(c kv.Claim) {
 		segment := store.Object{Kind: kindSegment, Number: numberOf(1, c.Number)}
 		_, err := r.put(r.ctx, segment, header{Cluster: r.reg.Identity(), To: c.Revision, Claim: c.ID}, nil)
 		Must(t, err)
 	}
-	claim := func() registry.Claim {
+	claim := func() kv.Claim {
 		c, err := r.reg.Catalog().ClaimNumber(r.ctx)
 		Must(t, err)
 		return c
@@ -226,7 +227,7 @@ func TestCheckTellsAnOldRegistryByItsHistoryOnceItsClaimsHaveCaughtUp(t *testing
 	Must(t, r.Check(r.ctx, r.reg)) // Its writer died before it raised the mark.
 
 	// The registry comes to give out the very same number at the very same revision.
-	putSegment(registry.Claim{Number: own.Number + 2, Revision: own.Revision + 2, ID: "of another history"})
+	putSegment(kv.Claim{Number: own.Number + 2, Revision: own.Revision + 2, ID: "of another history"})
 	for range 3 {
 		wantError(t, "an old registry", r.Check(r.ctx, r.reg), ErrBehind)
 		claim()

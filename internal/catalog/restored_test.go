@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -17,8 +18,8 @@ func (r *rig) restored() *rig {
 	folder, err := store.Open(r.ctx, r.TempDir())
 	Must(r, err)
 	restore := registry.Restoring(restoredFloor, time.Now(), time.Now())
-	keys := func(ctx context.Context, each func(registry.Change) error) error {
-		return r.reg.Catalog().LastingKeys(ctx, func(c registry.Change) error {
+	keys := func(ctx context.Context, each func(kv.Change) error) error {
+		return r.reg.Catalog().LastingKeys(ctx, func(c kv.Change) error {
 			c, err := restore(c)
 			if err != nil || c.Deleted {
 				return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -124,7 +125,7 @@ func (r *rig) await() {
 	Must(r, r.reg.AwaitCatalog(r.ctx, 0, false))
 }
 
-func (r *rig) state() registry.CatalogState {
+func (r *rig) state() kv.CatalogState {
 	r.Helper()
 	s, err := r.reg.Catalog().State(r.ctx)
 	Must(r, err)
@@ -180,9 +181,9 @@ func (n *node) kill() {
 // keys is the naive twin of a catalog: every lasting key, and its value.
 type keys map[string]string
 
-func collect(ctx context.Context, each func(context.Context, func(registry.Change) error) error) (keys, error) {
+func collect(ctx context.Context, each func(context.Context, func(kv.Change) error) error) (keys, error) {
 	all := keys{}
-	err := each(ctx, func(c registry.Change) error {
+	err := each(ctx, func(c kv.Change) error {
 		if _, repeated := all[c.Key]; repeated || c.Deleted {
 			return errors.New("a key is repeated or deleted: " + c.Key)
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
@@ -33,12 +34,12 @@ func (w *Writer) doubtedUpTo() int64 {
 }
 
 // noteSave remembers the save that a change names, if findSaves must look for it.
-func (o *output) noteSave(c registry.Change) {
+func (o *output) noteSave(c kv.Change) {
 	if o.doubtedUpTo == 0 {
 		return
 	}
 	delete(o.saves, c.Key)
-	if s, found := c.SaveAfter(o.reg.CatalogMark()); found && s.Revision <= o.doubtedUpTo {
+	if s, found := registry.SaveAfter(c, o.reg.CatalogMark()); found && s.Revision <= o.doubtedUpTo {
 		o.saves[c.Key] = s
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
@@ -174,7 +174,7 @@ func TestNoOldRegistryPassesWithoutBothHoldersOfAnInterimSegment(t *testing.T) {
 		return nil
 	})
 	_, err := running.Registry.Templates().List(r.ctx)
-	wantError(t, "with one holder back, the node that was silent", err, registry.ErrReplaced)
+	wantError(t, "with one holder back, the node that was silent", err, kv.ErrReplaced)
 }
 
 // The member has run all along, so there is no need to hear from the two servers.

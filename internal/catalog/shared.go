@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -58,13 +58,13 @@ func (w *Writer) VouchForMarks(ctx context.Context) error {
 }
 
 // raiseMark gives the registry t.mark, which ends at claim.
-func (t *term) raiseMark(ctx context.Context, claim registry.Claim) error {
+func (t *term) raiseMark(ctx context.Context, claim kv.Claim) error {
 	c := t.Registry.Catalog().InEraOf(claim)
 	if !t.SharesStore {
 		return c.RaiseMark(ctx, t.mark)
 	}
 	err := c.RaiseMarkFrom(ctx, t.raised, t.mark)
-	if errors.Is(err, registry.ErrMarkMoved) {
+	if errors.Is(err, kv.ErrMarkMoved) {
 		return errReplacedAsWriter // The next term checks the store again.
 	}
 	if err == nil {
@@ -140,7 +140,7 @@ func (w *Writer) checkSharedTenure(ctx context.Context, tenure store.Object) err
 }
 
 // checkTenureInEraOf repeats step 4 if another node has moved the claims into a new era.
-func (t *term) checkTenureInEraOf(ctx context.Context, claim registry.Claim) error {
+func (t *term) checkTenureInEraOf(ctx context.Context, claim kv.Claim) error {
 	era := claim.Number / tenureGap
 	if era == t.heldInEra {
 		return nil

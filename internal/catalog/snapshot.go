@@ -7,7 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
 
@@ -35,7 +36,7 @@ func (o *output) writeSnapshot(ctx context.Context) (snapshot, error) {
 		return snapshot{}, err
 	}
 	meanwhile := follow(ctx, o.reg, first.Revision, "", 0)
-	if err := o.reg.Catalog().LastingKeys(ctx, func(c registry.Change) error { return o.add(ctx, c) }); err != nil {
+	if err := o.reg.Catalog().LastingKeys(ctx, func(c kv.Change) error { return o.add(ctx, c) }); err != nil {
 		o.discardParts(ctx)
 		return snapshot{}, err
 	}
@@ -126,7 +127,7 @@ func (o *output) discardParts(ctx context.Context) {
 // since that is the last record of work which a rebuild has missed.
 //
 // Preconditions: that snapshot's put has succeeded.
-func (c Catalog) prune(ctx context.Context, by snapshot, gaps ...registry.Gap) error {
+func (c Catalog) prune(ctx context.Context, by snapshot, gaps ...storelist.Gap) error {
 	objects, over, err := c.surveyFor(ctx, func(o store.Object) bool { return hasChanges(o) || o.Kind == kindEra || o.Kind == kindNotice })
 	if err != nil {
 		return err
@@ -136,7 +137,7 @@ func (c Catalog) prune(ctx context.Context, by snapshot, gaps ...registry.Gap) e
 	}
 	missed := map[uint64]bool{}
 	for _, o := range objects {
-		if (isSegment(o) || o.Kind == kindSnapshot) && registry.InAGap(gaps, o.Number) {
+		if (isSegment(o) || o.Kind == kindSnapshot) && storelist.InAGap(gaps, o.Number) {
 			missed[generationOf(o)] = true
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -43,18 +43,18 @@ type term struct {
 	heldInEra  uint64       // heldInEra is the latest era in which the claims were before the tenure was last found in the store.
 	rival      bool         // rival is set if a snapshot of another history may be on its way. See notice.go.
 
-	mark     registry.Mark
-	raised   registry.Mark // raised is the registry's mark, unless another writer has moved it. Only a shared store needs it.
-	changes  changeSet     // changes has those after mark.Logged, up to the latest claim.
-	unlogged bool          // unlogged is set while no segment has followed this term's snapshot.
-	failing  bool          // failing is set if the store has refused since this term last made progress.
+	mark     kv.Mark
+	raised   kv.Mark   // raised is the registry's mark, unless another writer has moved it. Only a shared store needs it.
+	changes  changeSet // changes has those after mark.Logged, up to the latest claim.
+	unlogged bool      // unlogged is set while no segment has followed this term's snapshot.
+	failing  bool      // failing is set if the store has refused since this term last made progress.
 
 	pace         paceMeter
 	lastGaveUpAt time.Duration // lastGaveUpAt is the pace at which an earlier writer handed over, or zero. See pace.go.
 }
 
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
-func (t *term) run(ctx context.Context, state registry.CatalogState) error {
+func (t *term) run(ctx context.Context, state kv.CatalogState) error {
 	if err := t.checkAgain(ctx, state.Revision); err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 	t.raised = state.Mark
 	if !t.rival && t.mark.Reached != 0 && t.mark.Claim >= t.firstClaim && t.prefersCatchingUp(ctx, state.Revision-t.mark.Reached) {
 		err := t.writeSegments(ctx, state.Revision)
-		if !errors.Is(err, registry.ErrCompacted) {
+		if !errors.Is(err, kv.ErrCompacted) {
 			return err
 		}
 		// The last writer may have raised the mark since the takeover, and so let that history go. The next term goes on from there.
@@ -83,7 +83,7 @@ func (t *term) run(ctx context.Context, state registry.CatalogState) error {
 		t.tenure.snapshot.Store(&s)
 	}
 	// The log goes on from where the snapshot began. Another writer's snapshot may have a higher number, and yet have ended sooner.
-	t.mark = registry.Mark{Reached: s.began, Logged: s.began, Claim: claimOf(store.Object{Number: s.number})}
+	t.mark = kv.Mark{Reached: s.began, Logged: s.began, Claim: claimOf(store.Object{Number: s.number})}
 	t.changes = changeSet{}
 	t.unlogged = true
 	state, err = t.Registry.Catalog().State(ctx)
@@ -216,7 +216,7 @@ func (t *term) writeSegments(ctx context.Context, since int64) error {
 
 // serve puts the segment of a claim, if there is anything to put, and raises the mark. If the store refuses, the changes wait
 // for the next claim, because a name is never put twice. It returns only the registry's errors, and verdicts on the store.
-func (t *term) serve(ctx context.Context, claim registry.Claim) error {
+func (t *term) serve(ctx context.Context, claim kv.Claim) error {
 	if err := t.era.check(); err != nil {
 		return err
 	}
@@ -254,7 +254,7 @@ func (t *term) serve(ctx context.Context, claim registry.Claim) error {
 	t.failing = false
 	t.mark.Reached = claim.Revision
 	err = t.raiseMark(ctx, claim)
-	if errors.Is(err, registry.ErrEraOver) { // Those who wait need a claim of the new era.
+	if errors.Is(err, kv.ErrEraOver) { // Those who wait need a claim of the new era.
 		_, err = t.Registry.Catalog().ClaimNumber(ctx)
 	}
 	if err != nil || !putting {
@@ -287,7 +287,7 @@ func (t *term) checkNotOusted(ctx context.Context) error {
 	return t.checkSharedTenure(ctx, t.held)
 }
 
-func (t *term) putSegment(ctx context.Context, claim registry.Claim) error {
+func (t *term) putSegment(ctx context.Context, claim kv.Claim) error {
 	stop := t.showAlive(ctx, claim.Revision)
 	defer stop()
 	if err := t.checkTenureInEraOf(ctx, claim); err != nil {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 // A try at an interim segment lists the catalog, and reads all of the registry's history since the mark. In an outage every node
@@ -20,7 +20,7 @@ var errAnothersTurn = errors.New("another node is putting an interim segment")
 // interimTurns is what one node has seen of the others' turns. It is for one goroutine at a time.
 type interimTurns struct {
 	*Writer
-	seen   registry.InterimTurn
+	seen   kv.InterimTurn
 	seenAt time.Time // seenAt is when that turn was first seen.
 }
 
@@ -37,7 +37,7 @@ func (t *interimTurns) inTurn(ctx context.Context, revision int64, put func() er
 	if state.InterimTurn != t.seen {
 		t.seen, t.seenAt = state.InterimTurn, time.Now()
 	}
-	var none registry.InterimTurn
+	var none kv.InterimTurn
 	if t.seen != none && time.Since(t.seenAt) < longestTurn {
 		return errAnothersTurn
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -216,7 +217,7 @@ func (w *Writer) isOurs(name string) bool { return strings.HasPrefix(name, w.Nod
 // It calls fail if a term finds that the registry may not be used with the store.
 func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(error)) {
 	var (
-		last       registry.CatalogState
+		last       kv.CatalogState
 		lastRead   time.Time
 		progressAt time.Time // progressAt is when last.Progress was first seen.
 		claimedAt  time.Time // claimedAt is when a claim was first seen to wait since then, or zero.
@@ -287,7 +288,7 @@ func (w *Writer) hasLeft(ctx context.Context, writer string) bool {
 }
 
 // takeOver starts a term as the writer, unless there has been progress since last.
-func (w *Writer) takeOver(ctx context.Context, last registry.CatalogState, terms *sync.WaitGroup, fail func(error)) {
+func (w *Writer) takeOver(ctx context.Context, last kv.CatalogState, terms *sync.WaitGroup, fail func(error)) {
 	name := w.newName()
 	state, err := w.Registry.Catalog().TakeOver(ctx, name, last)
 	if err != nil || state.Writer != name {

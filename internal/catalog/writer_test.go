@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	. "github.com/torpor-dev/torpor/internal/storage/store/storetest"
 )
@@ -129,7 +129,7 @@ func TestTheMarkStandsStillWhileTheStoreRefuses(t *testing.T) {
 	patient := make(chan error, 1)
 	go func() { patient <- r.reg.AwaitCatalog(r.ctx, revision, false) }()
 	err := r.reg.AwaitCatalog(r.ctx, revision, true)
-	if !errors.Is(err, registry.ErrCatalogStuck) || !strings.Contains(err.Error(), errRefused.Error()) {
+	if !errors.Is(err, kv.ErrCatalogStuck) || !strings.Contains(err.Error(), errRefused.Error()) {
 		t.Errorf("a caller that gives up got %v", err)
 	}
 	if len(patient) > 0 || r.state().Reached >= revision {
@@ -284,7 +284,7 @@ func TestAWriterThatTheStoreRefusesGivesWayToOneThatItAccepts(t *testing.T) {
 			}
 			cutOff := r.startWith("cut-off", refuseSlowly)
 			r.change("key")
-			wantError(t, "the only writer", cutOff.Registry.AwaitCatalog(r.ctx, 0, true), registry.ErrCatalogStuck)
+			wantError(t, "the only writer", cutOff.Registry.AwaitCatalog(r.ctx, 0, true), kv.ErrCatalogStuck)
 
 			// Only the node that is cut off has a caller, so it is the one that watches the writer closely.
 			r.start("sound")

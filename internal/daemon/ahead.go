@@ -14,7 +14,7 @@ import (
 const aheadProblem = "it has a part of the catalog that a rebuild went without, so confirmed work has been lost. " +
 	`Stop it, and keep its folder: see "A server that is ahead" in docs/recovery.md`
 
-// withStoresAhead gives a problem to each store server that has reported itself ahead of a rebuild: see registry.Gap.
+// withStoresAhead gives a problem to each store server that has reported itself ahead of a rebuild: see storelist.Gap.
 // listed is the result of stores. A server that is not among them is added, for as long as it runs.
 func (d *daemon) withStoresAhead(ctx context.Context, listed []actor.Member) ([]actor.Member, error) {
 	ahead, err := d.registry.Stores().Ahead(ctx)

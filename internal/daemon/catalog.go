@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 )
@@ -106,7 +107,7 @@ func (d *daemon) untilChecked(ctx context.Context, w *catalog.Writer, check func
 // A node starts even if the store refuses, because it may be needed to delete actors.
 func (d *daemon) recordStart(ctx context.Context) error {
 	err := d.registry.AwaitCatalog(ctx, 0, true)
-	if errors.Is(err, registry.ErrCatalogStuck) {
+	if errors.Is(err, kv.ErrCatalogStuck) {
 		d.Log.Warn("this node starts, though the store's catalog is behind", "error", err)
 		return nil
 	}

@@ -5,11 +5,18 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/service/cooling"
 	"github.com/torpor-dev/torpor/internal/service/gc"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
+// These are judgements. A node is calm while at most one worker in calmShare is in use.
+const (
+	calmShare   = 5
+	warmTimeout = 5 * time.Second
 )
 
 // bucketTimes are judgements. The collector misses few packs, and each listing costs money.
@@ -42,11 +49,16 @@ func (d *daemon) startCooling(context.Context) error {
 		Self:     d.self.Holder,
 		Alive:    d.router.Alive,
 		Close:    d.router.CloseSleeper,
+		Warm:     d.isWarm,
 		Stats:    stats,
 		Log:      d.Log,
 		Busy: func() bool {
 			load, _ := d.node.Load(d.lifetime) // A node's own load has no error.
 			return len(load.Running) > 0
+		},
+		Calm: func() bool {
+			load, _ := d.node.Load(d.lifetime)
+			return len(load.Running) <= load.Workers/calmShare
 		},
 	}
 	var err error
@@ -59,12 +71,33 @@ func (d *daemon) startCooling(context.Context) error {
 		d.background(d.sweepBucket)
 	}
 	m := d.metrics
-	m.Counter("torpor_cold_moves_total", "Cold actors that this node has moved to the bucket, or compacted.", stats.Moved.Load)
+	m.Counter("torpor_cold_moves_total", "Sleepers that this node has moved to the bucket, compacted or tidied.", stats.Moved.Load)
 	m.Counter("torpor_cold_live_bytes_total", "Live compressed bytes of those actors.", stats.Live.Load)
 	m.Counter("torpor_cold_move_failures_total", "Such moves that failed, other than by a wake.", stats.Failed.Load)
 	m.Gauge("torpor_cold_bucket_unusable", "1 if this node's last look at the cold tier's bucket failed.", stats.Stalled.Load)
 	m.Gauge("torpor_cold_bucket_shared", "1 if this node deletes no cold pack, since a copy of the cluster may need it.", stats.Shared.Load)
 	return nil
+}
+
+// isWarm asks an actor's last node whether it has anything of it. A node that is live, and does not say, is taken to.
+func (d *daemon) isWarm(ctx context.Context, rec actor.Record) bool {
+	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	defer cancel()
+	for _, n := range d.router.Nodes() {
+		if n.Node == rec.LastNode {
+			warm, err := peer.WarmQuestion.Ask(ctx, d.dialer, n.Addr, rec.UID)
+			return warm || err != nil
+		}
+	}
+	return false
+}
+
+// hasWarm answers peer.WarmQuestion.
+func (d *daemon) hasWarm(uid actor.UID) (bool, error) {
+	if d.board.Load() == nil {
+		return false, errStarting
+	}
+	return d.node.Has(uid) || d.runtime != nil && len(d.runtime.Engine.CachedPacks(uid)) > 0, nil
 }
 
 // bucketTimes returns the pace of the work in the bucket.

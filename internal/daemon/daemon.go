@@ -37,6 +37,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/logged"
 	"github.com/torpor-dev/torpor/internal/router"
+	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
 	"github.com/torpor-dev/torpor/internal/sandbox/gvisor"
 	"github.com/torpor-dev/torpor/internal/sandbox/headerproxy"
 	"github.com/torpor-dev/torpor/internal/sandbox/network"
@@ -190,6 +191,8 @@ type daemon struct {
 
 	// nodeNames has the names of the live nodes.
 	nodeNames atomic.Pointer[[]string]
+	// liveNodes has those nodes. Unlike the router, it may be asked while the node is starting.
+	liveNodes atomic.Pointer[[]actor.Node]
 	// board gathers the cluster's overview. It is nil until there is a router.
 	board atomic.Pointer[overview.Board]
 	logs  gather.Sources
@@ -201,8 +204,8 @@ type daemon struct {
 	server   *http.Server
 	serving  atomic.Bool
 
-	liveHeap  atomic.Int64 // liveHeap is the bytes that the last garbage collection left.
-	wholeRoom wholeRoom
+	liveHeap   atomic.Int64 // liveHeap is the bytes that the last garbage collection left.
+	processors cgroup.BusyMeter
 }
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {

@@ -9,7 +9,7 @@ const (
 	// needLasts is how long the guests' greatest need is remembered. It is a judgement.
 	needLasts = 30 * time.Second
 	// nextWakes is kept ready beside the busy guests, since a loan takes a moment. It is enough for two small guests.
-	nextWakes = 4 * sandboxMemory
+	nextWakes = 128 << 20
 )
 
 // loan is what the guests have of the heap's room, and of warmMemory.

@@ -135,7 +135,6 @@ func (d *daemon) startMemoryBound() {
 		forActors := max(forGuests-d.runtime.Templates.Cached(), forGuests/4)
 		d.node.SetMemory(forActors)
 		d.node.SetLentMemory(lent.total())
-		d.wholeRoom.perWorker.Store(forActors / int64(max(d.Workers, 1)))
 		d.runtime.SpareRAM.Store(forActors - d.node.GuestBytes())
 	}
 	rebalance()

@@ -23,6 +23,7 @@ func (d *daemon) answerOverviewQuestions(s *http.Server) {
 	peer.ReportQuestion.Handle(s, d.report)
 	peer.ShortageQuestion.HandleLong(s, d.answerShortage)
 	peer.WakesQuestion.Handle(s, func(uid actor.UID) ([]actor.WakeTimes, error) { return d.metrics.Recent.WakesOf(uid), nil })
+	peer.WarmQuestion.Handle(s, d.hasWarm)
 	peer.OverviewQuestion.Handle(s, func(bool) (actor.Overview, error) {
 		if board := d.board.Load(); board != nil {
 			return board.Gather(), nil

@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -34,7 +35,7 @@ type Witness struct {
 	held store.Scanner // held is Store, if this process holds that open.
 }
 
-// ReadStore returns the last point of the registry's log that the store's catalog has. It is a registry.StoreReader.
+// ReadStore returns the last point of the registry's log that the store's catalog has. It is a kv.StoreReader.
 func (w Witness) ReadStore(ctx context.Context) (logmark.Point, error) {
 	if w.held != nil {
 		return w.findEnd(ctx, w.held)
@@ -132,7 +133,7 @@ func (w Witness) checkOmitted(ctx context.Context, reg *registry.Registry, liste
 
 // isVerdict reports whether the result of a check would be the same if it were tried again.
 func isVerdict(err error) bool {
-	final := []error{catalog.ErrBehind, catalog.ErrForeign, registry.ErrReplaced, datakey.ErrWrongSecret, datakey.ErrTwoKeys}
+	final := []error{catalog.ErrBehind, catalog.ErrForeign, kv.ErrReplaced, datakey.ErrWrongSecret, datakey.ErrTwoKeys}
 	return err == nil || slices.ContainsFunc(final, func(target error) bool { return errors.Is(err, target) })
 }
 

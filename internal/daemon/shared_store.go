@@ -9,7 +9,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/catalog"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 // The nodes of a cluster may share a folder or a bucket as their store. A fresh copy of such a store passes the ordinary
@@ -49,7 +49,7 @@ func (d *daemon) checkSharedStore(ctx context.Context, w *catalog.Writer) error 
 		err = d.registry.AwaitCatalog(withPeers, 0, true)
 	}
 	switch {
-	case err == nil, errors.Is(err, registry.ErrCatalogStuck):
+	case err == nil, errors.Is(err, kv.ErrCatalogStuck):
 		return d.untilChecked(ctx, w, func(ctx context.Context) error { return w.Check(ctx, d.registry) })
 	case withPeers.Err() == nil:
 		return err

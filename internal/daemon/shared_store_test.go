@@ -12,7 +12,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/node/nodetest"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 	"github.com/torpor-dev/torpor/internal/storage/store/storetest"
@@ -86,7 +86,7 @@ func TestANodeStopsWhenItsCollectorFindsTheStoreBehind(t *testing.T) {
 	etcd := registrytest.Start(t)
 	d, err := startJoined(t, "one", etcd.Addr(), etcd.Keys, t.TempDir(), founding(t))
 	storetest.Must(t, err)
-	elsewhere := registry.Mark{Reached: 1 << 30, Logged: 1 << 30, Claim: 1 << 20}
+	elsewhere := kv.Mark{Reached: 1 << 30, Logged: 1 << 30, Claim: 1 << 20}
 	storetest.Must(t, d.registry.Catalog().RaiseMark(t.Context(), elsewhere))
 
 	_ = d.checkBeforeDeleting(t.Context())

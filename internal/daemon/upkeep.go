@@ -14,7 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/service/upkeep"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
@@ -96,7 +96,7 @@ func (d *daemon) nodesByMachine() func(machine string) []string {
 }
 
 // openForCheck is storecheck.Helper.Open. The node's own client would not do for servers, since it reads their files directly.
-func (d *daemon) openForCheck(ctx context.Context, check registry.SharedCheck) (store.Counter, func()) {
+func (d *daemon) openForCheck(ctx context.Context, check storelist.SharedCheck) (store.Counter, func()) {
 	if check.Store != d.Store {
 		return nil, nil
 	}

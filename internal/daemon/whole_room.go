@@ -1,22 +1,7 @@
 package daemon
 
-import (
-	"sync/atomic"
-
-	"github.com/torpor-dev/torpor/internal/sandbox/cgroup"
-)
-
-// sandboxMemory is about what a small guest holds beside its own pages: its sentry, and what it uses of its template's memory.
-const sandboxMemory = 32 << 20
-
-// wholeRoom says whether a small actor may be loaded whole. That spares it some tens of milliseconds, and a wake that finds
-// no RAM or no processor for it loses seconds. journal/small-actors.md has the figures.
-type wholeRoom struct {
-	perWorker  atomic.Int64 // perWorker is the actors' RAM, divided among the workers.
-	processors cgroup.BusyMeter
-}
-
-// has reports whether each worker has RAM for two guests with so many bytes of their own: one that runs, and one that is being saved.
-func (r *wholeRoom) has(bytes int64) bool {
-	return 2*(sandboxMemory+bytes) <= r.perWorker.Load() && !r.processors.IsBusy()
+// mayLoadWhole reports whether a small actor with so many bytes of its own may be loaded whole. That spares it some tens of
+// milliseconds, and a wake that then finds no RAM or no processor loses seconds. journal/room-for-wakes.md has the figures.
+func (d *daemon) mayLoadWhole(bytes int64) bool {
+	return bytes <= d.node.RoomToLoadWhole() && !d.processors.IsBusy()
 }

@@ -49,6 +49,7 @@ var groups = []group{
 		"router", "node/peer", "registry", "template", "auth", "policy", "telemetry", "support/wait", "support/textfile", "agent/protocol",
 		"builder", "client",
 	}},
+	{"front", []string{"gateway", "client", "auth/token", "node/peer", "support/wait", "support/textfile"}},
 	{"catalog", []string{"registry", "storage", "support"}},
 	{"backup", []string{"catalog", "registry", "storage", "router", "node/peer", "auth", "policy", "telemetry", "support"}},
 	{"service", []string{"catalog", "registry", "storage", "router", "node/peer", "admin/storecheck", "auth", "policy", "support"}},

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"time"
 
@@ -172,16 +171,7 @@ func (inc *incarnation) marked() bool {
 	return inc.rec.Unsaved && (inc.save == nil || inc.save.checkpoint.Busy) && !inc.progress.DueAt.IsZero()
 }
 
-// awaitMark returns nil once the guest's work so far is saved, or its loss would be counted as a rollback.
-// Outbound traffic waits for that, because the actor's goroutine may learn of a call only after the server has.
-func (inc *incarnation) awaitMark(ctx context.Context) error {
-	if inc.lossCounts.Load() {
-		return nil
-	}
-	return inc.ask(ctx, inc.markRequests)
-}
-
-// answerMarkRequest is the other side of awaitMark. If the mark fails, the incarnation ends, and so the traffic is not confirmed.
+// answerMarkRequest is for gate.Questions.Traffic. If the mark fails, the incarnation ends, and so the traffic is not confirmed.
 func (a *localActor) answerMarkRequest(done chan struct{}) {
 	defer close(done)
 	allSaved := !a.inc.progress.Dirty && a.inc.save == nil

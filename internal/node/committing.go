@@ -45,7 +45,7 @@ func (a *localActor) beginCommitStep(step ownership.Step, began time.Time) {
 	// The commit can no longer be made to keep the mark of unsaved work. If it clears that, new work needs a step of its own.
 	inc.rec.Unsaved = inc.rec.Unsaved && step.Record.Unsaved
 	s.checkpoint.Busy = true // This says that the commit leaves the mark as inc.rec has it.
-	inc.lossCounts.Store(inc.staysUnsaved())
+	inc.gate.SetLossCounts(inc.staysUnsaved())
 	inc.rec.Timeline = step.Record.Timeline
 	go func() {
 		defer a.notify()

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
@@ -51,4 +52,11 @@ func (n *Node) LimitRestores(most int) {
 	defer n.mu.Unlock()
 	n.table.LimitRestores(most)
 	n.planLocked()
+}
+
+// Has reports whether an actor is awake here, has a sandbox here, or is about to.
+func (n *Node) Has(uid actor.UID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.actors[uid] != nil
 }

@@ -25,8 +25,8 @@ func (a *localActor) failure(v view) error {
 		return context.Cause(a.inc.ctx)
 	case v.deleted:
 		return actor.ErrDeleted
-	case a.inc.foundFenced.Load() != nil:
-		return *a.inc.foundFenced.Load()
+	case a.inc.gate.FoundFence() != nil:
+		return a.inc.gate.FoundFence()
 	case v.head != nil && v.head.Record.Fence > a.inc.rec.Fence, v.hinted.Fence > a.inc.rec.Fence: // A router has seen a later fence.
 		return actor.ErrFenced
 	}

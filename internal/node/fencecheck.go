@@ -18,22 +18,13 @@ const fenceCheckEvery = time.Second
 // checkFenceIfStuck begins that question if it is due. It does not wait for the answer, which failure acts on.
 func (a *localActor) checkFenceIfStuck(v view) {
 	inc := a.inc
-	if inc == nil || !closed(inc.active) {
+	if inc == nil || !closed(inc.gate.Opened()) {
 		return
 	}
 	mayWaitInVain := v.head != nil && (v.head.Remembered || v.owesResponse)
 	holdsRequest := mayWaitInVain && v.ReachedOrSetAlarm(v.head.queued.Add(min(fenceCheckEvery, v.head.Wait/2)))
 	stuck := holdsRequest || errors.Is(a.saveErr, actor.ErrDamaged)
-	if !stuck || !v.ReachedOrSetAlarm(inc.fenceCheckedAt.Add(fenceCheckEvery)) || inc.checkingFence.Swap(true) {
-		return
+	if stuck && v.ReachedOrSetAlarm(inc.fenceCheckedAt.Add(fenceCheckEvery)) && inc.gate.CheckFence(a.notify) {
+		inc.fenceCheckedAt = v.Now
 	}
-	inc.fenceCheckedAt = v.Now
-	go func() {
-		// This does not end the incarnation, since the fence may be that of a release which the actor's goroutine has yet to hear of.
-		if err := a.node.cfg.Registry.Confirm(inc.ctx, inc.activated); errors.Is(err, actor.ErrFenced) {
-			inc.foundFenced.Store(&err)
-		}
-		inc.checkingFence.Store(false)
-		a.notify()
-	}()
 }

@@ -33,6 +33,7 @@ func (Inert) ServerLoss(int) (bool, bool)                     { return false, fa
 func (Inert) Exiting() bool                                   { return false }
 func (Inert) AwaitsStore() bool                               { return false }
 func (Inert) Stalled() time.Duration                          { return 0 }
+func (Inert) StalledOnFiles() time.Duration                   { return 0 }
 func (Inert) Misses() int64                                   { return 0 }
 func (Inert) CPUTime() time.Duration                          { return 0 }
 func (Inert) Output() *guestlog.Buffer                        { return new(guestlog.Buffer) }

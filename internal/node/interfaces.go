@@ -227,6 +227,8 @@ type Inspector interface {
 	AwaitsStore() bool
 	// Stalled returns how long the guest has waited for pages of its memory since the instance started.
 	Stalled() time.Duration
+	// StalledOnFiles returns for how long a read of its files has been in progress since then.
+	StalledOnFiles() time.Duration
 	// Misses counts the pages and blocks that have been read for the guest since the instance started. Any goroutine may call it.
 	Misses() int64
 	// CPUTime returns the processor time that the guest's processes have used.

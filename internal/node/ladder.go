@@ -67,6 +67,8 @@ type memoryState struct {
 	// beforeAside is the most that it has held just before it was set aside, since its latest wake. It may finish its work
 	// without touching that memory again, and will still need it for the next request.
 	beforeAside int64
+	// guessed is the part of its RAM that had been loaded on a guess, when it was last measured.
+	guessed int64
 	// image is the RAM that its compressed image holds. A wake gives that back only once it has loaded all the pages.
 	image int64
 
@@ -409,11 +411,20 @@ func (a *localActor) decideFill() {
 	if s.wokeFrom != schedule.Frozen && !s.useObserved {
 		s.useObserved = true
 		n.costs.ObserveUse(a.template, own)
+		if a.wokeFromOwnPacks() {
+			n.costs.ObserveOneWake(a.template, own.Holds)
+		}
 	}
 	wokeHereBefore := s.wokeFrom != schedule.Closed || n.costs.Knows(a.uid)
 	regular := lifecycle.Regular(uint64(a.inc.rec.Seq), wokeHereBefore)
 	memory := n.table.Memory() - n.lentMemory.Load()
-	fits := own.Holds+lacks <= memory/2
+	room := lifecycle.Room{
+		Whole: own.Holds + lacks, Sandbox: parked, OneWake: n.costs.OneWake(a.template), Others: n.table.Held() - own.Holds, Memory: memory,
+	}
+	if s.partial {
+		room.Touched = max(own.Holds, s.awake)
+	}
+	fits := room.Whole <= memory/2 && room.WorthItsRoom()
 	s.transient = !lifecycle.LikelyToStay(n.costs.ArrivalsSince(a.uid), parked, memory)
 	s.costly = regular && fits && !s.transient && lifecycle.WorthFilling(own, n.costs.Heaviest(a.template), lacks)
 }

@@ -62,3 +62,24 @@ func TestAGuestThatCannotBeParkedIsUnloaded(t *testing.T) {
 		t.Error("a failed unloading is tried again at once")
 	}
 }
+
+// guessing is an instance that has loaded half of its bytes on a guess.
+type guessing struct{ sized }
+
+func (g guessing) Guessed() int64              { return g.bytes / 2 }
+func (guessing) DiskBytes() int64              { return 0 }
+func (guessing) Footprint(schedule.Rung) int64 { return 0 }
+
+func TestAWakeDoesNotWaitForRAMThatTheLastTookOnAGuess(t *testing.T) {
+	const whole = 64 << 20
+	for partial, want := range map[bool]int64{true: whole / 2, false: whole} {
+		a := &localActor{node: &Node{}, state: running, instance: guessing{sized{bytes: whole}}, inc: &incarnation{}}
+		a.memory.partial = partial
+		var s schedule.State
+		a.measure(&s)
+		a.expectLocked(&s)
+		if got := a.node.sizes.Expect(a.uid, a.template); s.Bytes != whole || got != want {
+			t.Errorf("partial is %v: it counts as %d MiB, and its next wake as %d, want %d", partial, s.Bytes>>20, got>>20, want>>20)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
@@ -24,13 +23,7 @@ func (n *Node) Output(ctx context.Context, uid actor.UID, fence actor.Fence, fro
 	if len(chunks) == 0 {
 		return nil, nil
 	}
-	if err := inc.awaitWorkMarked(ctx); err != nil {
-		return nil, err
-	}
-	if err := inc.awaitSyncs(ctx, streamPatience); err != nil { // The output may say that a commit has been made.
-		return nil, fmt.Errorf("the output waits for a checkpoint of what the guest has synced: %w", err)
-	}
-	if err := inc.confirm(ctx); err != nil {
+	if err := inc.gate.PassLog(ctx); err != nil {
 		return nil, err
 	}
 	return chunks, nil

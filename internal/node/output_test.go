@@ -19,28 +19,28 @@ func (g idleInstance) Output() *guestlog.Buffer { return g.log }
 
 func (idleInstance) Tally() Tally { return Tally{} }
 
-type gate struct {
+type confirmer struct {
 	Registry
 	confirm func() error
 }
 
-func (gate) AwaitRecorded(context.Context, int64) error { return nil }
+func (confirmer) AwaitRecorded(context.Context, int64) error { return nil }
 
-func (gate) CatalogMark() int64 { return 0 }
+func (confirmer) CatalogMark() int64 { return 0 }
 
-func (g gate) Confirm(context.Context, actor.Record) error { return g.confirm() }
+func (c confirmer) Confirm(context.Context, actor.Record) error { return c.confirm() }
 
 func TestLiveOutputPassesTheGate(t *testing.T) {
 	p := new(guestlog.Buffer)
 	p.SetFence(1)
 	var refusal error
-	n := &Node{cfg: Config{Registry: gate{confirm: func() error {
+	n := &Node{ctx: t.Context(), cfg: Config{Registry: confirmer{confirm: func() error {
 		p.Write([]byte(", and too late"))
 		return refusal
 	}}}}
-	inc := &incarnation{node: n, activated: actor.Record{Fence: 1}, instance: idleInstance{log: p}, active: make(chan struct{})}
-	inc.ctx, inc.end = context.WithCancelCause(t.Context())
-	close(inc.active)
+	inc := newIncarnation(n, actor.Spec{}, actor.Record{}, actor.Record{Fence: 1})
+	inc.instance = idleInstance{log: p}
+	inc.gate.Open(0)
 	n.actors = map[actor.UID]*localActor{{}: {published: inc}}
 
 	p.Write([]byte("in time"))

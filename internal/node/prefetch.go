@@ -32,6 +32,9 @@ func (n *Node) Prefetch(_ context.Context, p peer.Prefetch) error {
 	if a == nil && cold {
 		return &peer.TurnedBack{Reason: peer.Busy, Detail: detailNotCached}
 	}
+	if p.IfWarm && n.sendsHomeLocked(rec.UID) {
+		return &peer.TurnedBack{Reason: peer.Busy, Detail: detailGoesHome}
+	}
 	leaving := n.closingLocked() || n.drain.active()
 	full := a == nil && n.table.Unstarted(len(n.actors)) >= unstartedPerWorker*n.cfg.Workers
 	if leaving || full {

@@ -79,5 +79,5 @@ func (x *exchange) watchRegistry(onSilence func()) (stop func()) {
 func (x *exchange) registryAnswers(ctx context.Context, within time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	return x.inc.confirm(ctx) == nil
+	return x.inc.gate.Confirm(ctx) == nil
 }

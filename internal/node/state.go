@@ -56,8 +56,7 @@ func (a *localActor) adoptIncarnation(inc *incarnation) {
 	} else {
 		a.enter(frozen, cached)
 	}
-	inc.latestStep.Store(inc.rec.Revision)
-	close(inc.active)
+	inc.gate.Open(inc.rec.Revision)
 	a.inc = inc
 	a.fence = inc.rec.Fence
 	a.node.mu.Lock()
@@ -155,6 +154,7 @@ func (a *localActor) detachInstance() Instance {
 	a.stopMove()
 	instance := a.instance
 	a.instance = nil
+	a.straying = straying{}
 	return instance
 }
 

@@ -15,6 +15,23 @@ func (n *Node) ReserveForSweep(bytes int64) (release func(), ok bool) {
 	return func() { time.AfterFunc(measureEvery, func() { n.sweepBytes.Add(-bytes) }) }, true
 }
 
+// RoomToLoadWhole returns the RAM that a small actor's wake may take beyond what it needs. It takes no lock.
+func (n *Node) RoomToLoadWhole() int64 { return n.roomToLoadWhole.Load() }
+
+// A Guesser is an Instance that loads a small actor whole if the node has room.
+type Guesser interface {
+	// Guessed returns the part of Resident that was loaded so, and that a wake could do without.
+	Guessed() int64
+}
+
+// guessed returns that part for the actor's instance, unless it has since been filled or lowered. It is called without the lock.
+func (a *localActor) guessed() int64 {
+	if guesser, ok := a.instance.(Guesser); ok && a.memory.partial && a.memory.awake == 0 {
+		return guesser.Guessed()
+	}
+	return 0
+}
+
 // RequestNoter is an Instance whose reading ahead depends on where requests begin.
 type RequestNoter interface {
 	// NoteRequest comes just before the guest is given a request. It does not wait.

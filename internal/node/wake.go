@@ -99,9 +99,10 @@ func (a *localActor) recordWake(report wakeReport) {
 	a.lastWake = report
 
 	n.woken.Add(a.uid, struct{}{})
+	a.setGoesHome(false)
 	a.inc.rec.Usage.Wakes++
 	n.cfg.Metrics.Wakes.WithLabelValues(report.from).Inc()
-	if n.cfg.Stray != nil && n.cfg.Stray(a.inc.rec.Home()) {
+	if n.siteOf(a.inc.rec).Far {
 		n.cfg.Metrics.StrayWakes.WithLabelValues(report.from).Inc()
 	}
 	n.cfg.Metrics.WakeSeconds.WithLabelValues(report.from).Observe(took.Seconds())

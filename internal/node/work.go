@@ -1,8 +1,6 @@
 package node
 
 import (
-	"context"
-
 	"github.com/torpor-dev/torpor/internal/actor"
 )
 
@@ -10,7 +8,7 @@ import (
 // must count as a rollback, so the record is marked as soon as the guest has changed a file, written output or computed for long.
 //
 // The mark always comes before the work can show. An answer follows a delivery, which marks the record.
-// So does the refusal of a closed port. Outbound traffic waits in awaitMark, and a reader of the log in awaitWorkMarked.
+// So does the refusal of a closed port. Outbound traffic and a reader of the log wait for the mark at the gate.
 // So no client can tell a guest that is lost with no mark from one that was frozen at its cut.
 // That spares a server which only wakes to poll a rollback that would have lost nothing.
 // journal/unheld-work.md compares the other designs.
@@ -62,33 +60,15 @@ func (a *localActor) markCutWork(atCut Tally) bool {
 	return true
 }
 
-// awaitWorkMarked returns nil once the output that the guest has written so far is saved, or its loss would count as a rollback.
-func (inc *incarnation) awaitWorkMarked(ctx context.Context) error {
+// ChangesAreCut is part of gate.Guest.
+func (inc *incarnation) ChangesAreCut() bool {
 	now := inc.instance.Tally()
 	inc.node.mu.Lock()
-	inCut := !now.Unknown && now.Changes == inc.tallies.cut.Changes
-	inc.node.mu.Unlock()
-	if inCut || inc.lossCounts.Load() {
-		return nil
-	}
-	return inc.ask(ctx, inc.workChecks)
+	defer inc.node.mu.Unlock()
+	return !now.Unknown && now.Changes == inc.tallies.cut.Changes
 }
 
-// ask sends the actor's goroutine a channel on requests, and waits until that has been closed.
-func (inc *incarnation) ask(ctx context.Context, requests chan<- chan struct{}) error {
-	done := make(chan struct{})
-	select {
-	case requests <- done:
-		<-done
-		return nil
-	case <-inc.ctx.Done():
-		return context.Cause(inc.ctx)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// answerWorkCheck is the other side of awaitWorkMarked. If the mark fails, the incarnation ends, and so the output is not confirmed.
+// answerWorkCheck is for gate.Questions.Log. If the mark fails, the incarnation ends, and so the output is not confirmed.
 func (a *localActor) answerWorkCheck(done chan struct{}) {
 	defer close(done)
 	if a.changedSinceCut() {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // This file keeps a tenant within its quota of actors, exactly, with no scan and with no number that creations must take turns to change.
@@ -27,7 +29,7 @@ const (
 )
 
 func counterKey(tenantID string, counter int) string {
-	return counterPrefix + tenantID + string([]byte{byte(counter)})
+	return schema.CounterPrefix + tenantID + string([]byte{byte(counter)})
 }
 
 // countOffset is what must be added to the counters: the tenant may have adopted actors, and a rebuild starts all versions again.
@@ -43,11 +45,11 @@ type actorCount struct {
 }
 
 func decodeCount(kvs []*mvccpb.KeyValue) (c actorCount, err error) {
-	for _, kv := range kvs {
-		if counter := kv.Key[len(kv.Key)-1]; counter < offsetEntry {
-			c.versions[counter] = kv.Version
+	for _, row := range kvs {
+		if counter := row.Key[len(row.Key)-1]; counter < offsetEntry {
+			c.versions[counter] = row.Version
 		} else {
-			c.countOffset, err = decodeJSON[countOffset](kv)
+			c.countOffset, err = kv.DecodeJSON[countOffset](row)
 		}
 	}
 	return c, err
@@ -63,22 +65,22 @@ func (c actorCount) total() int64 {
 
 // count reads a tenant's counters. The first time in each registry, it also counts the records.
 func (ts Tenants) count(ctx context.Context, t actor.Tenant) (actorCount, error) {
-	counters := getSpan(prefixed(counterPrefix + t.ID))
-	resp, err := ts.r.read(ctx, counters)
+	counters := kv.GetSpan(schema.Prefixed(schema.CounterPrefix + t.ID))
+	resp, err := ts.r.Read(ctx, counters)
 	if err != nil {
 		return actorCount{}, err
 	}
-	if c, err := decodeCount(all(resp, 0)); err != nil || c.Identity == ts.r.identity {
+	if c, err := decodeCount(kv.All(resp, 0)); err != nil || c.Identity == ts.r.Instance() {
 		return c, err
 	}
-	if resp, err = ts.r.run(ctx, counters, countOf(ownedBy(t)[0])); err != nil {
+	if resp, err = ts.r.Run(ctx, counters, countOf(ownedBy(t)[0])); err != nil {
 		return actorCount{}, err
 	}
-	return ts.correctCount(ctx, t, all(resp, 0), counted(resp, 1))
+	return ts.correctCount(ctx, t, kv.All(resp, 0), counted(resp, 1))
 }
 
-func countOf(s span) *pb.RequestOp {
-	op := getSpan(s)
+func countOf(s schema.Span) *pb.RequestOp {
+	op := kv.GetSpan(s)
 	op.GetRequestRange().CountOnly = true
 	return op
 }
@@ -91,13 +93,13 @@ func counted(resp *pb.TxnResponse, i int) int64 {
 // correctCount sets the offset, given the counters and the number of actors at one revision.
 func (ts Tenants) correctCount(ctx context.Context, t actor.Tenant, counters []*mvccpb.KeyValue, actors int64) (actorCount, error) {
 	c, err := decodeCount(counters)
-	if err != nil || c.Identity == ts.r.identity && c.total() == actors {
+	if err != nil || c.Identity == ts.r.Instance() && c.total() == actors {
 		return c, err
 	}
-	c.countOffset = countOffset{ts.r.identity, c.Offset + actors - c.total()}
-	_, err = ts.r.txn(ctx, &pb.TxnRequest{
-		Compare: when(present(tenantPrefix + t.Name)),
-		Success: do(put(counterKey(t.ID, offsetEntry), encodeJSON(c.countOffset))),
+	c.countOffset = countOffset{ts.r.Instance(), c.Offset + actors - c.total()}
+	_, err = ts.r.Txn(ctx, &pb.TxnRequest{
+		Compare: kv.When(kv.Present(schema.TenantPrefix + t.Name)),
+		Success: kv.Do(kv.Put(counterKey(t.ID, offsetEntry), kv.EncodeJSON(c.countOffset))),
 	})
 	return c, err
 }
@@ -130,7 +132,7 @@ func withAdmission(txn *pb.TxnRequest, a ownership.Admission) *pb.TxnRequest {
 	if a.Tenant == "" {
 		return txn
 	}
-	txn.Compare = append(txn.Compare, present(tenantPrefix+a.Tenant))
+	txn.Compare = append(txn.Compare, kv.Present(schema.TenantPrefix+a.Tenant))
 	for k, most := range a.Most {
 		txn.Compare = append(txn.Compare, &pb.Compare{
 			Key:         []byte(counterKey(a.TenantID, k)),
@@ -141,7 +143,7 @@ func withAdmission(txn *pb.TxnRequest, a ownership.Admission) *pb.TxnRequest {
 	}
 	for k := range creationCounters {
 		if a.Actors>>k&1 != 0 {
-			txn.Success = append(txn.Success, put(counterKey(a.TenantID, k), nil))
+			txn.Success = append(txn.Success, kv.Put(counterKey(a.TenantID, k), nil))
 		}
 	}
 	return txn
@@ -151,9 +153,9 @@ func withAdmission(txn *pb.TxnRequest, a ownership.Admission) *pb.TxnRequest {
 // which a batch could do only once, so it goes by itself.
 func (r *Registry) sender(ctx context.Context, accounts Accounts, id actor.ID) func(*pb.TxnRequest) (*pb.TxnResponse, error) {
 	if accounts.Of(id).Name != "" {
-		return func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.txn(ctx, t) }
+		return func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.Txn(ctx, t) }
 	}
-	return func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.write(ctx, deletionKey(id), t) }
+	return func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.Write(ctx, schema.DeletionKey(id), t) }
 }
 
 // admitTargets is admit for the forks or the snapshot of one call. Their source has the limits inherited.

@@ -9,6 +9,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // olderSecretsNoted is the value that Agree has once noteOlder has finished.
@@ -16,15 +18,15 @@ const olderSecretsNoted = "older-secrets-noted"
 
 // ofActors returns a page of the secrets whose owners are actors. next is where to go on, or is empty at the end.
 func (ss Secrets) ofActors(ctx context.Context, after string, limit int) (page []actor.StoredSecret, next string, err error) {
-	const prefix = secretPrefix + actor.ActorOwnerPrefix
-	kvs, more, err := ss.r.page(ctx, prefixed(prefix).beyond(prefix+after), limit)
+	const prefix = schema.SecretPrefix + actor.ActorOwnerPrefix
+	kvs, more, err := ss.r.Page(ctx, schema.Prefixed(prefix).Beyond(prefix+after), limit)
 	if err != nil {
 		return nil, "", err
 	}
 	if more {
 		next = string(kvs[len(kvs)-1].Key[len(prefix):])
 	}
-	page, err = decodeAll(kvs, decodeJSON[actor.StoredSecret])
+	page, err = kv.DecodeAll(kvs, kv.DecodeJSON[actor.StoredSecret])
 	return page, next, err
 }
 
@@ -64,11 +66,14 @@ func (ss Secrets) noteOlder(ctx context.Context) error {
 		for _, s := range page {
 			if id := actorOfSecret(s); s.Shown().Life == actor.FirstLife && !ids[id] {
 				ids[id] = true
-				ops = append(ops, nested(setIfAbsent(lifeKey(id), token.NewFirstLife())))
+				ops = append(ops, kv.Nested(kv.SetIfAbsent(schema.LifeKey(id), token.NewFirstLife())))
 			}
 		}
 		// Once another node has finished, it may have deleted some of these actors.
-		if _, err := ss.r.txn(ctx, &pb.TxnRequest{Compare: when(absent(agreedPrefix + olderSecretsNoted)), Success: folded(ops)}); err != nil {
+		if _, err := ss.r.Txn(ctx, &pb.TxnRequest{
+			Compare: kv.When(kv.Absent(schema.AgreedPrefix + olderSecretsNoted)),
+			Success: kv.Folded(ops),
+		}); err != nil {
 			return err
 		}
 		if next == "" {

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"bytes"
-
 	"context"
 	"crypto/rand"
 	"slices"
@@ -12,6 +11,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func noActor(id actor.ID) error {
@@ -63,19 +64,19 @@ func (as Actors) register(ctx context.Context, id actor.ID, template string, l a
 	if err := actor.CheckName("actor id", string(id)); err != nil {
 		return actor.Record{}, false, err
 	}
-	key := recordKey(id)
-	templateKey := templatePrefix + template
-	tombstone := deletionKey(id)
-	reads := do(get(key), get(templateKey), get(tombstone), get(floorKey))
-	resp, err := as.r.read(ctx, reads...)
+	key := schema.RecordKey(id)
+	templateKey := schema.TemplatePrefix + template
+	tombstone := schema.DeletionKey(id)
+	reads := kv.Do(kv.Get(key), kv.Get(templateKey), kv.Get(tombstone), kv.Get(schema.FloorKey))
+	resp, err := as.r.Read(ctx, reads...)
 	if err != nil {
 		return actor.Record{}, false, err
 	}
 	// In this loop, rec is the record that the last attempt tried to store, if there was one.
 	for {
-		existing := one(resp, 0)
-		storedTemplate := one(resp, 1)
-		deletion := one(resp, 2)
+		existing := kv.One(resp, 0)
+		storedTemplate := kv.One(resp, 1)
+		deletion := kv.One(resp, 2)
 		if rec.ID != "" && bytes.HasPrefix(deletion.GetValue(), rec.UID[:]) {
 			return rec, true, nil // A copy of our write made the actor, and it has been deleted already.
 		}
@@ -101,7 +102,7 @@ func (as Actors) register(ctx context.Context, id actor.ID, template string, l a
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		rec = newRecord(id, t, decodeFloor(one(resp, 3)))
+		rec = newRecord(id, t, decodeFloor(kv.One(resp, 3)))
 		ops, err := with(t, &rec)
 		if err == nil {
 			err = accounts.checkCeiling(ctx, rec, t)
@@ -111,7 +112,7 @@ func (as Actors) register(ctx context.Context, id actor.ID, template string, l a
 		}
 		resp, err = as.writeCreation(ctx, accounts, rec, l, &pb.TxnRequest{
 			// Without the tombstone, a late copy could bring a deleted uid back at its first fence.
-			Compare: when(absent(key), stillThere, unchanged(tombstone, deletion.GetModRevision())),
+			Compare: kv.When(kv.Absent(key), stillThere, kv.Unchanged(tombstone, deletion.GetModRevision())),
 			Success: append(ops, putActor(rec)...),
 			Failure: reads,
 		})
@@ -143,7 +144,7 @@ func (as Actors) writeCreation(ctx context.Context, accounts Accounts, rec actor
 
 // newRecord returns the record of a new actor of t.
 func newRecord(id actor.ID, t actor.Template, floor actor.Fence) actor.Record {
-	rec := actor.Record{ID: id, UID: newActorUID(t.UID), Template: t.Name, Fence: floor, Born: time.Now().Unix()}
+	rec := actor.Record{ID: id, UID: schema.NewActorUID(t.UID), Template: t.Name, Fence: floor, Born: time.Now().Unix()}
 	rec.Cooled.NeedsTier = namesColdPack(t)
 	return rec
 }
@@ -159,21 +160,21 @@ func (as Actors) Get(ctx context.Context, id actor.ID) (rec actor.Record, alive 
 	}
 	// The holder's key must be read at the same revision as the record that names it. So guess the holder, and read again if it is another.
 	for {
-		resp, err := as.r.read(ctx, get(recordKey(id)), get(nodeKey(guess)), get(nodeKey(own)))
+		resp, err := as.r.Read(ctx, kv.Get(schema.RecordKey(id)), kv.Get(schema.NodeKey(guess)), kv.Get(schema.NodeKey(own)))
 		if err != nil {
 			return actor.Record{}, false, err
 		}
-		if s != nil && one(resp, 2) == nil {
+		if s != nil && kv.One(resp, 2) == nil {
 			s.missingAt(resp.Header.Revision)
 		}
-		if one(resp, 0) == nil {
+		if kv.One(resp, 0) == nil {
 			return actor.Record{}, false, noActor(id)
 		}
-		if rec, err = decodeRecord(one(resp, 0)); err != nil || !rec.Held() {
+		if rec, err = decodeRecord(kv.One(resp, 0)); err != nil || !rec.Held() {
 			return rec, false, err
 		}
 		if rec.Holder == guess {
-			return rec, one(resp, 1) != nil, nil
+			return rec, kv.One(resp, 1) != nil, nil
 		}
 		guess = rec.Holder
 	}
@@ -181,11 +182,11 @@ func (as Actors) Get(ctx context.Context, id actor.ID) (rec actor.Record, alive 
 
 // List returns up to limit records whose ids follow after, and whether there are more. It returns fewer if they are large.
 func (as Actors) List(ctx context.Context, after actor.ID, limit int) (recs []actor.Record, more bool, err error) {
-	kvs, more, err := as.r.pageWithin(ctx, prefixed(recordPrefix).beyond(recordKey(after)), max(limit, 0), pageBytes)
+	kvs, more, err := as.r.PageWithin(ctx, schema.Prefixed(schema.RecordPrefix).Beyond(schema.RecordKey(after)), max(limit, 0), kv.PageBytes)
 	if err != nil {
 		return nil, false, err
 	}
-	recs, err = decodeAll(kvs, decodeRecord)
+	recs, err = kv.DecodeAll(kvs, decodeRecord)
 	return recs, more, err
 }
 
@@ -203,14 +204,14 @@ func (as Actors) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (a
 // deleteIf is DeleteOnly, but deletes nothing if check objects to the actor's timers.
 func (as Actors) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why actor.EventType,
 	check func(timerSet) error) (actor.Record, error) {
-	resp, err := as.r.read(ctx, get(recordKey(id)))
+	resp, err := as.r.Read(ctx, kv.Get(schema.RecordKey(id)))
 	if err != nil {
 		return actor.Record{}, err
 	}
-	if one(resp, 0) == nil {
+	if kv.One(resp, 0) == nil {
 		return actor.Record{}, noActor(id)
 	}
-	rec, err := decodeRecord(one(resp, 0))
+	rec, err := decodeRecord(kv.One(resp, 0))
 	if err != nil {
 		return actor.Record{}, err
 	}
@@ -243,8 +244,8 @@ func (as Actors) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why 
 		if err != nil || resp.Succeeded {
 			return rec, err
 		}
-		if kv := one(resp, 0); kv != nil {
-			current, err := decodeRecord(kv)
+		if row := kv.One(resp, 0); row != nil {
+			current, err := decodeRecord(row)
 			if err != nil {
 				return actor.Record{}, err
 			}
@@ -254,7 +255,7 @@ func (as Actors) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why 
 			}
 		}
 		// The actor is gone, and whatever has its id now is not ours to delete.
-		deletion := one(resp, 1).GetValue()
+		deletion := kv.One(resp, 1).GetValue()
 		deletedByAnother := bytes.HasPrefix(deletion, rec.UID[:]) && !bytes.Equal(deletion, ours)
 		if deletedByAnother {
 			return actor.Record{}, noActor(id)
@@ -279,27 +280,27 @@ func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneVal
 		return nil, err
 	}
 
-	key := recordKey(rec.ID)
-	tombstone := deletionKey(rec.ID)
-	ops := do(
-		del(key),
-		del(userKey(rec.UID)),
-		delSpan(entriesOf(rec.UID)),
-		delSpan(lostOf(rec.UID)),
-		delSpan(rebootsOf(rec.UID)),
-		delSpan(forksOf(rec.UID)),
-		del(precedenceKey(rec.UID)),
-		del(fallbackTimersKey(rec.UID)),
-		del(crashOutputKey(rec)),
-		put(tombstone, tombstoneValue),
+	key := schema.RecordKey(rec.ID)
+	tombstone := schema.DeletionKey(rec.ID)
+	ops := kv.Do(
+		kv.Del(key),
+		kv.Del(schema.UserKey(rec.UID)),
+		kv.DelSpan(schema.EntriesOf(rec.UID)),
+		kv.DelSpan(schema.LostOf(rec.UID)),
+		kv.DelSpan(schema.RebootsOf(rec.UID)),
+		kv.DelSpan(schema.ForksOf(rec.UID)),
+		kv.Del(schema.PrecedenceKey(rec.UID)),
+		kv.Del(schema.FallbackTimersKey(rec.UID)),
+		kv.Del(schema.CrashOutputKey(rec)),
+		kv.Put(tombstone, tombstoneValue),
 	)
 	if hasLeftFamily(rec) {
-		ops = append(ops, del(rebasedKey(rec)))
+		ops = append(ops, kv.Del(schema.RebasedKey(rec)))
 	}
 	ops = append(ops, workspaceOps...)
 	ops = append(ops, endLife(rec.ID)...)
 	if timersRevision != 0 {
-		ops = append(ops, del(timersKey(rec.UID)), del(timers.dueKey(rec.UID)))
+		ops = append(ops, kv.Del(schema.TimersKey(rec.UID)), kv.Del(timers.dueKey(rec.UID)))
 	}
 	mayHavePacks := rec.Held() || !rec.Head.Root.IsZero()
 	if mayHavePacks {
@@ -312,24 +313,24 @@ func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneVal
 	}
 	// Only a rebuild raises the count so high. The fences of this actor's older packs cannot show that it was deleted.
 	if rec.Rollbacks >= GenerationSpan {
-		ops = append(ops, put(goneKey(rec.UID), nil))
+		ops = append(ops, kv.Put(schema.GoneKey(rec.UID), nil))
 	}
 	for _, first := range rec.Stranded {
-		ops = append(ops, put(strandedKey(first), encodeGarbage(actor.Garbage{Owner: rec.UID, Orphans: first})))
+		ops = append(ops, kv.Put(schema.StrandedKey(first), encodeGarbage(actor.Garbage{Owner: rec.UID, Orphans: first})))
 	}
 	return &pb.TxnRequest{
-		Compare: when(unchanged(key, rec.Revision), unchanged(timersKey(rec.UID), timersRevision), sameWorkspace),
-		Success: folded(ops),
-		Failure: do(get(key), get(tombstone)),
+		Compare: kv.When(kv.Unchanged(key, rec.Revision), kv.Unchanged(schema.TimersKey(rec.UID), timersRevision), sameWorkspace),
+		Success: kv.Folded(ops),
+		Failure: kv.Do(kv.Get(key), kv.Get(tombstone)),
 	}, nil
 }
 
 // CrashOutput returns the end of the output of the actor's last guest that crashed, encrypted.
 // It returns nil if there is none, or if another actor's has taken its slot.
 func (as Actors) CrashOutput(ctx context.Context, rec actor.Record) ([]byte, error) {
-	resp, err := as.r.read(ctx, get(crashOutputKey(rec)))
+	resp, err := as.r.Read(ctx, kv.Get(schema.CrashOutputKey(rec)))
 	if err != nil {
 		return nil, err
 	}
-	return one(resp, 0).GetValue(), nil
+	return kv.One(resp, 0).GetValue(), nil
 }

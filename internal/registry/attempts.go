@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A call of E2B's API that has an idempotency key leaves a row, which lasts for one or two days of the service clock.
@@ -42,48 +44,51 @@ func (ws Workspaces) BeginAttempt(ctx context.Context, owner, key string, bounde
 	}
 	ownerSum := sha256.Sum256([]byte(owner))
 	keySum := sha256.Sum256(append(ownerSum[:], key...))
-	shard := attemptPrefix + string(keySum[:1])
+	shard := schema.AttemptPrefix + string(keySum[:1])
 	today := uint64(served/attemptDay) + 1
-	rowsOf := func(day uint64) string { return shard + be64(day) + string(ownerSum[:8]) }
+	rowsOf := func(day uint64) string { return shard + schema.BigEndian(day) + string(ownerSum[:8]) }
 	rowOf := func(day uint64) string { return rowsOf(day) + string(keySum[:16]) }
 
 	txn := new(pb.TxnRequest)
 	for day := today - 1; day <= today+1; day++ { // Another router may have read the clock after midnight.
-		txn.Compare = append(txn.Compare, absent(rowOf(day)))
-		txn.Failure = append(txn.Failure, get(rowOf(day)))
+		txn.Compare = append(txn.Compare, kv.Absent(rowOf(day)))
+		txn.Failure = append(txn.Failure, kv.Get(rowOf(day)))
 	}
 	isFull := false
 	if bounded {
-		if _, isFull, err = ws.r.page(ctx, prefixed(rowsOf(today)), attemptsPerShard); err != nil {
+		if _, isFull, err = ws.r.Page(ctx, schema.Prefixed(rowsOf(today)), attemptsPerShard); err != nil {
 			return a, err
 		}
 	}
 	if !isFull {
-		txn.Success = do(put(rowOf(today), encodeJSON(a)), get(rowOf(today)), delSpan(span{shard, shard + be64(today-1)}))
+		txn.Success = kv.Do(kv.Put(rowOf(today), kv.EncodeJSON(a)), kv.Get(rowOf(today)), kv.DelSpan(schema.Span{
+			From: shard,
+			To:   shard + schema.BigEndian(today-1),
+		}))
 	}
-	resp, err := ws.r.write(ctx, shard, txn)
+	resp, err := ws.r.Write(ctx, shard, txn)
 	if err != nil {
 		return a, err
 	}
 	if resp.Succeeded && isFull {
 		return a, actor.Errorf(actor.Overloaded, "this API key's owner has used about 100,000 idempotency keys today: call without one")
 	}
-	kv := one(resp, 1)
+	row := kv.One(resp, 1)
 	if !resp.Succeeded {
-		kv = cmp.Or(one(resp, 0), kv, one(resp, 2))
+		row = cmp.Or(kv.One(resp, 0), row, kv.One(resp, 2))
 	}
-	a, err = decodeJSON[Attempt](kv)
-	a.row, a.revision = string(kv.Key), kv.ModRevision
+	a, err = kv.DecodeJSON[Attempt](row)
+	a.row, a.revision = string(row.Key), row.ModRevision
 	return a, err
 }
 
 // EndAttempt records the outcome of an attempt that BeginAttempt has stored. If it has none, it has made nothing, and its key is freed.
 func (ws Workspaces) EndAttempt(ctx context.Context, a Attempt) error {
-	end := del(a.row)
+	end := kv.Del(a.row)
 	if a.Succeeded || a.Unknown {
-		end = put(a.row, encodeJSON(a))
+		end = kv.Put(a.row, kv.EncodeJSON(a))
 	}
-	shard := a.row[:len(attemptPrefix)+1]
-	_, err := ws.r.write(ctx, shard, &pb.TxnRequest{Compare: when(unchanged(a.row, a.revision)), Success: do(end)})
+	shard := a.row[:len(schema.AttemptPrefix)+1]
+	_, err := ws.r.Write(ctx, shard, &pb.TxnRequest{Compare: kv.When(kv.Unchanged(a.row, a.revision)), Success: kv.Do(end)})
 	return err
 }

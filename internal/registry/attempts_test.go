@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func TestAnIdempotencyKeyIsSpentForADayAndThenLeavesNoRow(t *testing.T) {
@@ -28,7 +30,7 @@ func TestAnIdempotencyKeyIsSpentForADayAndThenLeavesNoRow(t *testing.T) {
 	equal(t, "the attempt that has the key a day later", []any{repeat.Seed, repeat.Succeeded}, []any{"2", true})
 	equal(t, "the attempt that has it after that", begin(2*attemptDay).Seed, "4")
 	equal(t, "what a router gets that read the clock a moment earlier", begin(2*attemptDay-1).Seed, "4")
-	equal(t, "the rows that are left", len(first(r.page(ctx, prefixed(attemptPrefix), 10))), 1)
+	equal(t, "the rows that are left", len(first(r.Page(ctx, schema.Prefixed(schema.AttemptPrefix), 10))), 1)
 }
 
 func TestATenantsIdempotencyKeysAreBounded(t *testing.T) {
@@ -39,9 +41,9 @@ func TestATenantsIdempotencyKeysAreBounded(t *testing.T) {
 	a := must(begin(true))
 	var others []*pb.RequestOp
 	for i := range attemptsPerShard + 1 {
-		others = append(others, put(fmt.Sprint(a.row, i), nil))
+		others = append(others, kv.Put(fmt.Sprint(a.row, i), nil))
 	}
-	must(r.txn(ctx, &pb.TxnRequest{Success: folded(others)}))
+	must(r.Txn(ctx, &pb.TxnRequest{Success: kv.Folded(others)}))
 	equal(t, "what a repeat finds", must(begin(true)).revision, a.revision)
 	check(r.Workspaces().EndAttempt(ctx, a))
 	_, err := begin(true)

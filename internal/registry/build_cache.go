@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // stepUse is what the builder last reported of a cached step. It has its own key, since a change to a template's
@@ -48,24 +50,24 @@ func (tb TemplateBuilds) CachedSteps(ctx context.Context, prefix string) (steps 
 
 // readSteps returns those of the named steps that exist.
 func (tb TemplateBuilds) readSteps(ctx context.Context, names []string) (steps []actor.CachedStep, _ error) {
-	for some := range slices.Chunk(names, maxBatch/2) {
+	for some := range slices.Chunk(names, kv.MaxBatch/2) {
 		var gets []*pb.RequestOp
 		for _, name := range some {
-			gets = append(gets, get(templatePrefix+name), get(stepUsePrefix+name))
+			gets = append(gets, kv.Get(schema.TemplatePrefix+name), kv.Get(schema.StepUsePrefix+name))
 		}
-		resp, err := tb.r.run(ctx, gets...)
+		resp, err := tb.r.Run(ctx, gets...)
 		if err != nil {
 			return nil, err
 		}
 		for i := range some {
-			stored, reported := one(resp, 2*i), one(resp, 2*i+1)
+			stored, reported := kv.One(resp, 2*i), kv.One(resp, 2*i+1)
 			if stored == nil {
 				continue
 			}
 			t, err := decodeTemplate(stored)
 			use := stepUse{Used: t.Created}
 			if err == nil && reported != nil {
-				use, err = decodeJSON[stepUse](reported)
+				use, err = kv.DecodeJSON[stepUse](reported)
 			}
 			if err != nil {
 				return nil, err
@@ -100,11 +102,11 @@ func (tb TemplateBuilds) UseSteps(ctx context.Context, reports []actor.CachedSte
 		if report := byName[s.Name]; report.Step != "" {
 			s.Step, s.Bytes = report.Step, report.Bytes
 		}
-		note := put(stepUsePrefix+s.Name, encodeJSON(stepUse{s.Step, s.Bytes, now}))
-		ops = append(ops, nested(&pb.TxnRequest{Compare: when(valueIs(ownerKey(s.ID), s.Name)), Success: do(note)}))
+		note := kv.Put(schema.StepUsePrefix+s.Name, kv.EncodeJSON(stepUse{s.Step, s.Bytes, now}))
+		ops = append(ops, kv.Nested(&pb.TxnRequest{Compare: kv.When(kv.ValueIs(schema.OwnerKey(s.ID), s.Name)), Success: kv.Do(note)}))
 	}
-	for some := range slices.Chunk(ops, maxBatch/2) {
-		if _, err := tb.r.txn(ctx, &pb.TxnRequest{Success: some}); err != nil {
+	for some := range slices.Chunk(ops, kv.MaxBatch/2) {
+		if _, err := tb.r.Txn(ctx, &pb.TxnRequest{Success: some}); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A build that runs on a node has a log in the registry, so that any router can tell how it goes. The log is a list of entries that
@@ -24,7 +26,7 @@ func buildLogID(began time.Time, nonce []byte) string {
 	return fmt.Sprintf("%010x%x", began.Unix(), nonce)
 }
 
-func buildLogOf(id string) span { return prefixed(buildLogPrefix + id + "\x00") }
+func buildLogOf(id string) schema.Span { return schema.Prefixed(schema.BuildLogPrefix + id + "\x00") }
 
 // BeginLog returns the id of a new log, and deletes the old ones.
 func (tb TemplateBuilds) BeginLog(ctx context.Context, first []byte, now time.Time) (id string, _ error) {
@@ -34,15 +36,15 @@ func (tb TemplateBuilds) BeginLog(ctx context.Context, first []byte, now time.Ti
 	var nonce [11]byte
 	rand.Read(nonce[:])
 	id = buildLogID(now, nonce[:])
-	old := span{buildLogPrefix, buildLogPrefix + buildLogID(now.Add(-buildLogLife), nil)}
-	_, err := tb.r.txn(ctx, &pb.TxnRequest{Success: do(delSpan(old), put(buildLogOf(id).from+be64(0), first))})
+	old := schema.Span{From: schema.BuildLogPrefix, To: schema.BuildLogPrefix + buildLogID(now.Add(-buildLogLife), nil)}
+	_, err := tb.r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.DelSpan(old), kv.Put(buildLogOf(id).From+schema.BigEndian(0), first))})
 	return id, err
 }
 
 // AddToLog writes entry number n. It is Conflict if the log has another of that number.
 func (tb TemplateBuilds) AddToLog(ctx context.Context, id string, n int, entry []byte) error {
-	resp, err := tb.r.txn(ctx, setIfAbsent(buildLogOf(id).from+be64(uint64(n)), string(entry)))
-	if err == nil && !resp.Succeeded && !bytes.Equal(one(resp, 0).GetValue(), entry) {
+	resp, err := tb.r.Txn(ctx, kv.SetIfAbsent(buildLogOf(id).From+schema.BigEndian(uint64(n)), string(entry)))
+	if err == nil && !resp.Succeeded && !bytes.Equal(kv.One(resp, 0).GetValue(), entry) {
 		return actor.Errorf(actor.Conflict, "the build has been started already")
 	}
 	return err
@@ -50,14 +52,14 @@ func (tb TemplateBuilds) AddToLog(ctx context.Context, id string, n int, entry [
 
 // Log returns a log's entries.
 func (tb TemplateBuilds) Log(ctx context.Context, id string) ([][]byte, error) {
-	resp, err := tb.r.read(ctx, getSpan(buildLogOf(id)))
+	resp, err := tb.r.Read(ctx, kv.GetSpan(buildLogOf(id)))
 	if err != nil {
 		return nil, err
 	}
-	if len(all(resp, 0)) == 0 {
+	if len(kv.All(resp, 0)) == 0 {
 		return nil, actor.Errorf(actor.NotFound, "there is no build %.80q: a build is remembered for a day", id)
 	}
-	return decodeAll(all(resp, 0), func(kv *mvccpb.KeyValue) ([]byte, error) { return kv.Value, nil })
+	return kv.DecodeAll(kv.All(resp, 0), func(row *mvccpb.KeyValue) ([]byte, error) { return row.Value, nil })
 }
 
 // A BuildFate is what the registry knows of a build without its log.
@@ -71,17 +73,17 @@ const (
 )
 
 // These two keys decide a build's fate, and exclude each other. They go with its log.
-func publishedKey(id string) string { return buildLogPrefix + id + "\x01published" }
-func givenUpKey(id string) string   { return buildLogPrefix + id + "\x01given-up" }
+func publishedKey(id string) string { return schema.BuildLogPrefix + id + "\x01published" }
+func givenUpKey(id string) string   { return schema.BuildLogPrefix + id + "\x01given-up" }
 
 // Settle returns the fate of a build that node runs. If that node has no lease, it gives the build up, unless that is too late.
 // The node may only have stalled, so nobody may be told of a failure before this.
 func (tb TemplateBuilds) Settle(ctx context.Context, id string, node actor.Holder) (BuildFate, error) {
-	resp, err := tb.r.read(ctx, get(givenUpKey(id)), get(nodeKey(node)))
-	if err != nil || one(resp, 0) == nil && one(resp, 1) != nil {
+	resp, err := tb.r.Read(ctx, kv.Get(givenUpKey(id)), kv.Get(schema.NodeKey(node)))
+	if err != nil || kv.One(resp, 0) == nil && kv.One(resp, 1) != nil {
 		return BuildGoesOn, err
 	}
-	resp, err = tb.r.txn(ctx, &pb.TxnRequest{Compare: when(absent(publishedKey(id))), Success: do(put(givenUpKey(id), nil))})
+	resp, err = tb.r.Txn(ctx, &pb.TxnRequest{Compare: kv.When(kv.Absent(publishedKey(id))), Success: kv.Do(kv.Put(givenUpKey(id), nil))})
 	switch {
 	case err != nil:
 		return BuildGoesOn, err
@@ -93,6 +95,6 @@ func (tb TemplateBuilds) Settle(ctx context.Context, id string, node actor.Holde
 
 // notePublished is the operation by which a build's publication keeps Settle from giving it up.
 func notePublished(id string) *pb.RequestOp {
-	hasLog := present(buildLogOf(id).from + be64(0))
-	return nested(&pb.TxnRequest{Compare: when(hasLog), Success: do(put(publishedKey(id), nil))})
+	hasLog := kv.Present(buildLogOf(id).From + schema.BigEndian(0))
+	return kv.Nested(&pb.TxnRequest{Compare: kv.When(hasLog), Success: kv.Do(kv.Put(publishedKey(id), nil))})
 }

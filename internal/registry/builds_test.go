@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func TestANodeWhoseBuildWasRetiredTakesNoNewLease(t *testing.T) {
 	r, ctx := start(t)
 	session := must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Build: "old"}, time.Hour))
-	must(r.run(ctx, put(retiredPrefix+"old", nil))) // This stands for a retirement while the node has no lease.
-	session.missingAt(must(r.run(ctx, del(nodeKey(ann)))).Header.Revision)
+	must(r.Run(ctx, kv.Put(schema.RetiredPrefix+"old", nil))) // This stands for a retirement while the node has no lease.
+	session.missingAt(must(r.Run(ctx, kv.Del(schema.NodeKey(ann)))).Header.Revision)
 	for r.WhyReplaced() == nil {
 		if session.hasLease() || ctx.Err() != nil {
 			t.Fatal("the node has not been stopped")

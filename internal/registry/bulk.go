@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 const (
@@ -41,11 +43,11 @@ func (as Actors) CreateAll(ctx context.Context, ids []actor.ID, template string)
 
 // createSome supposes that the ids are all new, and leaves any other case to Create.
 func (as Actors) createSome(ctx context.Context, ids []actor.ID, template string) error {
-	resp, err := as.r.read(ctx, get(templatePrefix+template), get(floorKey))
+	resp, err := as.r.Read(ctx, kv.Get(schema.TemplatePrefix+template), kv.Get(schema.FloorKey))
 	if err != nil {
 		return err
 	}
-	stored := one(resp, 0)
+	stored := kv.One(resp, 0)
 	if stored == nil {
 		return noTemplate(template)
 	}
@@ -64,16 +66,17 @@ func (as Actors) createSome(ctx context.Context, ids []actor.ID, template string
 	if err != nil {
 		return err
 	}
-	txn := &pb.TxnRequest{Compare: when(stillThere)}
+	txn := &pb.TxnRequest{Compare: kv.When(stillThere)}
 	var events []*pb.RequestOp
 	for _, id := range ids {
-		rec := newRecord(id, t, decodeFloor(one(resp, 1)))
+		rec := newRecord(id, t, decodeFloor(kv.One(resp, 1)))
 		// As in Create, the condition on the tombstone keeps a late copy from undoing a deletion.
-		txn.Compare = append(txn.Compare, absent(recordKey(id)), modified(deletionKey(id), pb.Compare_LESS, resp.Header.Revision+1))
-		txn.Success = append(txn.Success, put(recordKey(id), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(id)))
+		txn.Compare = append(txn.Compare, kv.Absent(schema.RecordKey(id)),
+			kv.Modified(schema.DeletionKey(id), pb.Compare_LESS, resp.Header.Revision+1))
+		txn.Success = append(txn.Success, kv.Put(schema.RecordKey(id), encodeRecord(rec, stamp{})), kv.Put(schema.UserKey(rec.UID), []byte(id)))
 		events = append(events, accounts.announce(actor.EventCreated, rec, actor.Labelling{})...)
 	}
-	txn.Success = append(txn.Success, folded(events)...)
+	txn.Success = append(txn.Success, kv.Folded(events)...)
 	admission, err := as.r.Tenants().admit(ctx, owner, len(ids))
 	if err == nil && as.r.CheckRoom() == nil { // Otherwise Create refuses the new ids, and accepts those that exist.
 		if resp, err = as.r.txnForCall(ctx, withAdmission(txn, admission)); err != nil || resp.Succeeded {

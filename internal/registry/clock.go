@@ -7,6 +7,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // Clock is the cluster's service clock. It counts only time in which the cluster served, and no
@@ -25,43 +28,43 @@ type ServiceClock struct{ r *Registry }
 // ServiceClock returns the calls for the service clock.
 func (r *Registry) ServiceClock() ServiceClock { return ServiceClock{r} }
 
-func decodeClock(kv *mvccpb.KeyValue) (Clock, error) {
-	if kv == nil {
+func decodeClock(row *mvccpb.KeyValue) (Clock, error) {
+	if row == nil {
 		return Clock{}, nil
 	}
-	return decodeJSON[Clock](kv)
+	return kv.DecodeJSON[Clock](row)
 }
 
 // Now reads the service clock.
 func (c ServiceClock) Now(ctx context.Context) (time.Duration, error) {
-	resp, err := c.r.read(ctx, get(clockKey))
+	resp, err := c.r.Read(ctx, kv.Get(schema.ClockKey))
 	if err != nil {
 		return 0, err
 	}
-	clock, err := decodeClock(one(resp, 0))
+	clock, err := decodeClock(kv.One(resp, 0))
 	return clock.Now, err
 }
 
 // Advance stores what advance makes of the service clock. advance may be called several times, and may be given its own result.
 func (c ServiceClock) Advance(ctx context.Context, advance func(Clock) Clock) error {
-	reads := do(get(clockKey))
-	resp, err := c.r.read(ctx, reads...)
+	reads := kv.Do(kv.Get(schema.ClockKey))
+	resp, err := c.r.Read(ctx, reads...)
 	if err != nil {
 		return err
 	}
 	for {
-		stored := one(resp, 0)
+		stored := kv.One(resp, 0)
 		clock, err := decodeClock(stored)
 		if err != nil {
 			return err
 		}
-		value := encodeJSON(advance(clock))
+		value := kv.EncodeJSON(advance(clock))
 		if bytes.Equal(value, stored.GetValue()) {
 			return nil
 		}
-		resp, err = c.r.write(ctx, clockKey, &pb.TxnRequest{
-			Compare: when(unchanged(clockKey, stored.GetModRevision())),
-			Success: do(put(clockKey, value)),
+		resp, err = c.r.Write(ctx, schema.ClockKey, &pb.TxnRequest{
+			Compare: kv.When(kv.Unchanged(schema.ClockKey, stored.GetModRevision())),
+			Success: kv.Do(kv.Put(schema.ClockKey, value)),
 			Failure: reads,
 		})
 		if err != nil || resp.Succeeded {

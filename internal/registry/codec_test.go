@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // The bytes in this file are what registries and catalogs hold. If one of these tests fails, the stored format has changed.
@@ -56,10 +57,10 @@ func checkStoredForm[T any](t *testing.T, value T, encode func(T) []byte, decode
 		t.Errorf("the stored form is %s, want %s", got, golden)
 		return
 	}
-	kv := &mvccpb.KeyValue{Key: []byte(recordKey("a")), Value: must(hex.DecodeString(golden))}
-	equal(t, "the decoded value", must(decode(kv)), value)
-	kv.Value = append(kv.Value, 0xff)
-	if _, err := decode(kv); err == nil {
+	row := &mvccpb.KeyValue{Key: []byte(schema.RecordKey("a")), Value: must(hex.DecodeString(golden))}
+	equal(t, "the decoded value", must(decode(row)), value)
+	row.Value = append(row.Value, 0xff)
+	if _, err := decode(row); err == nil {
 		t.Error("a value with a stray byte was accepted")
 	}
 }
@@ -93,7 +94,7 @@ func TestTheStoredFormOfAPrivilege(t *testing.T) {
 
 func TestARecordThatNamesTheAttemptWhichCreatedItIsStillRead(t *testing.T) {
 	stored := must(hex.DecodeString("0101000000000000020102030000000000000000000000000403626f78000000000000000000000000" + "0f0705"))
-	rec := must(decodeRecord(&mvccpb.KeyValue{Key: []byte(recordKey("a")), Value: stored}))
+	rec := must(decodeRecord(&mvccpb.KeyValue{Key: []byte(schema.RecordKey("a")), Value: stored}))
 	equal(t, "the record", rec, actor.Record{ID: "a", UID: ownUID, Template: "box"})
 }
 

@@ -11,23 +11,17 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-)
-
-// These keys are for actors that have gone cold. A copy of a cluster must have none of them, or it would share the bucket.
-const (
-	coldPrefix    = "ct/"
-	coldPlaceKey  = coldPrefix + "place"  // → actor.ColdPlace
-	coldCursorKey = coldPrefix + "cursor" // → Cursor; the catalog does not keep it
-	movePrefix    = coldPrefix + "move/"  // UID → the Move of that actor that is in progress
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // ColdPlace returns where the cold tier is.
 func (r *Registry) ColdPlace(ctx context.Context) (actor.ColdPlace, error) {
-	resp, err := r.read(ctx, get(coldPlaceKey))
-	if err != nil || one(resp, 0) == nil {
+	resp, err := r.Read(ctx, kv.Get(schema.ColdPlaceKey))
+	if err != nil || kv.One(resp, 0) == nil {
 		return actor.ColdPlace{}, err
 	}
-	return decodeJSON[actor.ColdPlace](one(resp, 0))
+	return kv.DecodeJSON[actor.ColdPlace](kv.One(resp, 0))
 }
 
 // Cooling has the calls that find cold actors, and move them.
@@ -38,21 +32,21 @@ func (r *Registry) Cooling() Cooling { return Cooling{r} }
 
 // AgreeOnPlace is Registry.ColdPlace, but first draws the name of the folder if nobody has.
 func (c Cooling) AgreeOnPlace(ctx context.Context) (actor.ColdPlace, error) {
-	floor, err := c.r.read(ctx, get(floorKey))
+	floor, err := c.r.Read(ctx, kv.Get(schema.FloorKey))
 	if err != nil {
 		return actor.ColdPlace{}, err
 	}
-	proposal := actor.ColdPlace{Folder: strings.ToLower(rand.Text()), FirstFence: decodeFloor(one(floor, 0))}
-	resp, err := c.r.txn(ctx, setIfAbsent(coldPlaceKey, string(encodeJSON(proposal))))
+	proposal := actor.ColdPlace{Folder: strings.ToLower(rand.Text()), FirstFence: decodeFloor(kv.One(floor, 0))}
+	resp, err := c.r.Txn(ctx, kv.SetIfAbsent(schema.ColdPlaceKey, string(kv.EncodeJSON(proposal))))
 	if err != nil {
 		return actor.ColdPlace{}, err
 	}
-	return decodeJSON[actor.ColdPlace](one(resp, len(resp.Responses)-1))
+	return kv.DecodeJSON[actor.ColdPlace](kv.One(resp, len(resp.Responses)-1))
 }
 
 // SetPlace records the URL at which the agreed folder has been found.
 func (c Cooling) SetPlace(ctx context.Context, place actor.ColdPlace) error {
-	_, err := c.r.txn(ctx, &pb.TxnRequest{Success: do(put(coldPlaceKey, encodeJSON(place)))})
+	_, err := c.r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.Put(schema.ColdPlaceKey, kv.EncodeJSON(place)))})
 	return err
 }
 
@@ -68,20 +62,20 @@ type Cursor struct {
 
 // Cursor reads the cursor.
 func (c Cooling) Cursor(ctx context.Context) (Cursor, error) {
-	resp, err := c.r.read(ctx, get(coldCursorKey))
-	if err != nil || one(resp, 0) == nil {
+	resp, err := c.r.Read(ctx, kv.Get(schema.ColdCursorKey))
+	if err != nil || kv.One(resp, 0) == nil {
 		return Cursor{}, err
 	}
-	cursor, err := decodeJSON[Cursor](one(resp, 0))
-	cursor.revision = one(resp, 0).ModRevision
+	cursor, err := kv.DecodeJSON[Cursor](kv.One(resp, 0))
+	cursor.revision = kv.One(resp, 0).ModRevision
 	return cursor, err
 }
 
 // Advance stores a cursor that the caller has read and changed. It reports false if another node was first.
 func (c Cooling) Advance(ctx context.Context, to Cursor) (bool, error) {
-	resp, err := c.r.txn(ctx, &pb.TxnRequest{
-		Compare: when(unchanged(coldCursorKey, to.revision)),
-		Success: do(put(coldCursorKey, encodeJSON(to))),
+	resp, err := c.r.Txn(ctx, &pb.TxnRequest{
+		Compare: kv.When(kv.Unchanged(schema.ColdCursorKey, to.revision)),
+		Success: kv.Do(kv.Put(schema.ColdCursorKey, kv.EncodeJSON(to))),
 	})
 	return resp.GetSucceeded(), err
 }
@@ -95,18 +89,18 @@ type Move struct {
 	Revision int64 `json:"-"`
 }
 
-func (m Move) key() string { return movePrefix + string(m.First.Owner[:]) }
+func (m Move) key() string { return schema.MovePrefix + string(m.First.Owner[:]) }
 
 // Begin announces a move. The error is actor.ErrFenced if the record has changed, or the actor has another move.
 func (c Cooling) Begin(ctx context.Context, rec actor.Record, m Move) (Move, error) {
-	value := encodeJSON(m)
-	txn := setIfAbsent(m.key(), string(value))
-	txn.Compare = append(txn.Compare, unchanged(recordKey(rec.ID), rec.Revision))
-	resp, err := c.r.txn(ctx, txn)
+	value := kv.EncodeJSON(m)
+	txn := kv.SetIfAbsent(m.key(), string(value))
+	txn.Compare = append(txn.Compare, kv.Unchanged(schema.RecordKey(rec.ID), rec.Revision))
+	resp, err := c.r.Txn(ctx, txn)
 	if err != nil {
 		return Move{}, err
 	}
-	stored := one(resp, len(resp.Responses)-1)
+	stored := kv.One(resp, len(resp.Responses)-1)
 	if !bytes.Equal(stored.GetValue(), value) {
 		return Move{}, actor.ErrFenced
 	}
@@ -119,10 +113,10 @@ func (c Cooling) Begin(ctx context.Context, rec actor.Record, m Move) (Move, err
 func (c Cooling) Commit(ctx context.Context, m Move, s ownership.Step) error {
 	value := encodeRecord(s.Record, stampOf(s))
 	txn := stepTxn(s, value, LogKey{})
-	txn.Compare = append(txn.Compare, unchanged(m.key(), m.Revision))
-	txn.Success = append(txn.Success, del(m.key()))
-	resp, err := c.r.txn(ctx, txn)
-	if err == nil && !resp.Succeeded && !bytes.Equal(one(resp, 0).GetValue(), value) {
+	txn.Compare = append(txn.Compare, kv.Unchanged(m.key(), m.Revision))
+	txn.Success = append(txn.Success, kv.Del(m.key()))
+	resp, err := c.r.Txn(ctx, txn)
+	if err == nil && !resp.Succeeded && !bytes.Equal(kv.One(resp, 0).GetValue(), value) {
 		return actor.ErrFenced
 	}
 	return err
@@ -131,23 +125,23 @@ func (c Cooling) Commit(ctx context.Context, m Move, s ownership.Step) error {
 // GiveUp leaves a move's packs to the collector. It does nothing if the move has ended, so it is safe after a Commit that is in doubt.
 func (c Cooling) GiveUp(ctx context.Context, m Move) error {
 	// A rebuild may give a move the revision of its actor's record, and the two must not share the key of a note.
-	noteKey := garbageKey(m.First.Owner, m.Revision) + "move"
-	_, err := c.r.txn(ctx, &pb.TxnRequest{
-		Compare: when(unchanged(m.key(), m.Revision)),
-		Success: do(del(m.key()), put(noteKey, encodeGarbage(actor.Garbage{Owner: m.First.Owner, Orphans: m.First}))),
+	noteKey := schema.GarbageKey(m.First.Owner, m.Revision) + "move"
+	_, err := c.r.Txn(ctx, &pb.TxnRequest{
+		Compare: kv.When(kv.Unchanged(m.key(), m.Revision)),
+		Success: kv.Do(kv.Del(m.key()), kv.Put(noteKey, encodeGarbage(actor.Garbage{Owner: m.First.Owner, Orphans: m.First}))),
 	})
 	return err
 }
 
 // Moves returns the moves in progress. A node makes one at a time.
 func (c Cooling) Moves(ctx context.Context) ([]Move, error) {
-	resp, err := c.r.run(ctx, getSpan(prefixed(movePrefix)))
+	resp, err := c.r.Run(ctx, kv.GetSpan(schema.Prefixed(schema.MovePrefix)))
 	if err != nil {
 		return nil, err
 	}
-	moves, err := decodeAll(all(resp, 0), decodeJSON[Move])
+	moves, err := kv.DecodeAll(kv.All(resp, 0), kv.DecodeJSON[Move])
 	for i := range moves {
-		moves[i].Revision = all(resp, 0)[i].ModRevision
+		moves[i].Revision = kv.All(resp, 0)[i].ModRevision
 	}
 	return moves, err
 }

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -39,9 +41,9 @@ func (c *CopyNeeded) Unwrap() error {
 }
 
 // Key is the same for all the calls that need one copy.
-func (c CopyNeeded) Key() string { return copyPrefix + string(c.Source.UID[:]) + c.Owner.ID }
+func (c CopyNeeded) Key() string { return schema.CopyPrefix + string(c.Source.UID[:]) + c.Owner.ID }
 
-// copyNote is the value of a key of copyPrefix.
+// copyNote is the value of a key of schema.CopyPrefix.
 type copyNote struct {
 	Source, Tenant string
 	// Name and UID are those of the copy.
@@ -60,19 +62,20 @@ type copyState struct {
 }
 
 func (ts Templates) readCopy(ctx context.Context, c CopyNeeded) (copyState, error) {
-	resp, err := ts.r.read(ctx, get(c.Key()))
-	if err != nil || one(resp, 0) == nil {
+	resp, err := ts.r.Read(ctx, kv.Get(c.Key()))
+	if err != nil || kv.One(resp, 0) == nil {
 		return copyState{}, err
 	}
-	revision := one(resp, 0).ModRevision
-	note, err := decodeJSON[copyNote](one(resp, 0))
+	revision := kv.One(resp, 0).ModRevision
+	note, err := kv.DecodeJSON[copyNote](kv.One(resp, 0))
 	if err != nil {
 		return copyState{}, err
 	}
-	if resp, err = ts.r.read(ctx, get(templatePrefix+note.Name), get(buildKey(note.UID)), get(nodeKey(note.By))); err != nil {
+	if resp, err = ts.r.Read(ctx, kv.Get(schema.TemplatePrefix+note.Name), kv.Get(schema.BuildKey(note.UID)),
+		kv.Get(schema.NodeKey(note.By))); err != nil {
 		return copyState{}, err
 	}
-	return copyState{revision, one(resp, 0), one(resp, 1) != nil && one(resp, 2) != nil && time.Since(note.Began) < copyPatience}, nil
+	return copyState{revision, kv.One(resp, 0), kv.One(resp, 1) != nil && kv.One(resp, 2) != nil && time.Since(note.Began) < copyPatience}, nil
 }
 
 // MakeCopy returns once a copy exists. Unless another node is making it, it has store write the source's checkpoint as packs of uid.
@@ -104,11 +107,15 @@ func (ts Templates) tryCopy(ctx context.Context, c CopyNeeded, seen int64, by ac
 	}
 	// This does nothing to a copy that was published. If it fails, the collector takes the packs once this node has stopped.
 	defer ts.Abort(ctx, uid)
-	name := formerName(c.Source.Name, familyOf(uid))
-	note := encodeJSON(copyNote{Source: c.Source.Name, Tenant: c.Owner.Name, Name: name, UID: uid, By: by, Began: time.Now()})
+	name := formerName(c.Source.Name, schema.FamilyOf(uid))
+	note := kv.EncodeJSON(copyNote{Source: c.Source.Name, Tenant: c.Owner.Name, Name: name, UID: uid, By: by, Began: time.Now()})
 	key := c.Key()
-	resp, err := ts.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, seen)), Success: do(put(key, note)), Failure: do(get(key))})
-	if err != nil || !resp.Succeeded && !bytes.Equal(one(resp, 0).GetValue(), note) {
+	resp, err := ts.r.Txn(ctx, &pb.TxnRequest{
+		Compare: kv.When(kv.Unchanged(key, seen)),
+		Success: kv.Do(kv.Put(key, note)),
+		Failure: kv.Do(kv.Get(key)),
+	})
+	if err != nil || !resp.Succeeded && !bytes.Equal(kv.One(resp, 0).GetValue(), note) {
 		return err
 	}
 	t, dropped, err := store(uid)
@@ -117,38 +124,44 @@ func (ts Templates) tryCopy(ctx context.Context, c CopyNeeded, seen int64, by ac
 	}
 	t.Name, t.UID = name, uid
 	t.Copy = true
-	ops := append(putTemplate(t), del(buildKey(uid)))
+	ops := append(putTemplate(t), kv.Del(schema.BuildKey(uid)))
 	if len(dropped) > 0 {
 		ops = append(ops, putGarbage(actor.Garbage{Owner: uid, Packs: dropped}, 0))
 	}
-	stillOurs := when(present(buildKey(uid)), valueIs(key, string(note)), absent(templatePrefix+name))
-	_, err = ts.r.txn(ctx, &pb.TxnRequest{Compare: stillOurs, Success: ops})
+	stillOurs := kv.When(kv.Present(schema.BuildKey(uid)), kv.ValueIs(key, string(note)), kv.Absent(schema.TemplatePrefix+name))
+	_, err = ts.r.Txn(ctx, &pb.TxnRequest{Compare: stillOurs, Success: ops})
 	return err
 }
 
 // RetireCopies leaves to DeleteUnusedReplaced each copy whose source has lost its name, or whose tenant has gone.
 func (ts Templates) RetireCopies(ctx context.Context) error {
-	return ts.r.eachAt(ctx, prefixed(copyPrefix), 0, func(kv *mvccpb.KeyValue) error {
-		note, err := decodeJSON[copyNote](kv)
+	return ts.r.eachAt(ctx, schema.Prefixed(schema.CopyPrefix), 0, func(row *mvccpb.KeyValue) error {
+		note, err := kv.DecodeJSON[copyNote](row)
 		if err != nil {
 			return err
 		}
-		source := actor.UID(kv.Key[len(copyPrefix):])
-		tenantID := kv.Key[len(copyPrefix)+len(source):]
-		resp, err := ts.r.read(ctx, get(ownerKey(source)), get(tenantPrefix+note.Tenant))
+		source := actor.UID(row.Key[len(schema.CopyPrefix):])
+		tenantID := row.Key[len(schema.CopyPrefix)+len(source):]
+		resp, err := ts.r.Read(ctx, kv.Get(schema.OwnerKey(source)), kv.Get(schema.TenantPrefix+note.Tenant))
 		if err != nil {
 			return err
 		}
 		var owner Account
-		if stored := one(resp, 1); stored != nil {
-			owner, err = decodeJSON[Account](stored)
+		if stored := kv.One(resp, 1); stored != nil {
+			owner, err = kv.DecodeJSON[Account](stored)
 		}
-		if err != nil || string(one(resp, 0).GetValue()) == note.Source && owner.ID == string(tenantID) {
+		if err != nil || string(kv.One(resp, 0).GetValue()) == note.Source && owner.ID == string(tenantID) {
 			return err
 		}
-		retire := &pb.TxnRequest{Compare: when(present(ownerKey(note.UID))), Success: do(put(replacedKey(note.UID), []byte(note.Name)))}
-		key := string(kv.Key)
-		_, err = ts.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(del(key), nested(retire))})
+		retire := &pb.TxnRequest{
+			Compare: kv.When(kv.Present(schema.OwnerKey(note.UID))),
+			Success: kv.Do(kv.Put(schema.ReplacedKey(note.UID), []byte(note.Name))),
+		}
+		key := string(row.Key)
+		_, err = ts.r.Txn(ctx, &pb.TxnRequest{
+			Compare: kv.When(kv.Unchanged(key, row.ModRevision)),
+			Success: kv.Do(kv.Del(key), kv.Nested(retire)),
+		})
 		return err
 	})
 }

@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 const (
@@ -23,15 +25,15 @@ const (
 // a sample of that size, and returns an estimate. Uids are random, so the first buckets are a fair sample.
 // To count them all, etcd would walk millions of keys under the lock that every write needs.
 func (as Actors) Count(ctx context.Context, most int64) (n int64, exact bool, err error) {
-	owners := getSpan(prefixed(ownerPrefix))
+	owners := kv.GetSpan(schema.Prefixed(schema.OwnerPrefix))
 	owners.GetRequestRange().KeysOnly = true
-	resp, err := as.r.read(ctx, owners, getSpan(prefixed(leftFamilyPrefix)))
+	resp, err := as.r.Read(ctx, owners, kv.GetSpan(schema.Prefixed(schema.LeftFamilyPrefix)))
 	if err != nil {
 		return 0, false, err
 	}
 	var templates []actor.UID
-	for _, kv := range slices.Concat(all(resp, 0), all(resp, 1)) {
-		templates = append(templates, actor.UID(kv.Key[len(kv.Key)-len(actor.UID{}):]))
+	for _, row := range slices.Concat(kv.All(resp, 0), kv.All(resp, 1)) {
+		templates = append(templates, actor.UID(row.Key[len(row.Key)-len(actor.UID{}):]))
 	}
 	pilot, err := as.countBuckets(ctx, templates, 0, pilotBuckets)
 	if err != nil {
@@ -60,18 +62,18 @@ func (as Actors) Count(ctx context.Context, most int64) (n int64, exact bool, er
 // countBuckets counts the users of templates in the buckets from from up to, but not including, to.
 func (as Actors) countBuckets(ctx context.Context, templates []actor.UID, from, to int) (n int64, err error) {
 	bucketKey := func(n int) string { return string(binary.BigEndian.AppendUint16(nil, uint16(n))) }
-	for some := range slices.Chunk(templates, maxBatch) {
+	for some := range slices.Chunk(templates, kv.MaxBatch) {
 		ops := make([]*pb.RequestOp, len(some))
 		for i, uid := range some {
-			s := usersOf(uid)
+			s := schema.UsersOf(uid)
 			if to < uidBuckets {
-				s.to = s.from + bucketKey(to)
+				s.To = s.From + bucketKey(to)
 			}
-			s.from += bucketKey(from)
-			ops[i] = getSpan(s)
+			s.From += bucketKey(from)
+			ops[i] = kv.GetSpan(s)
 			ops[i].GetRequestRange().CountOnly = true
 		}
-		resp, err := as.r.run(ctx, ops...) // In a batch, a wake's read would have to wait for this.
+		resp, err := as.r.Run(ctx, ops...) // In a batch, a wake's read would have to wait for this.
 		if err != nil {
 			return 0, err
 		}

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // Templates, snapshots and cached steps share packs, and any of them may be deleted first. So each lists the packs that it keeps,
@@ -66,8 +67,8 @@ func eachCounted(t actor.Template, visit func(p actor.PackID, size int64)) error
 	if len(t.Counted) == 0 {
 		return nil
 	}
-	kv := &mvccpb.KeyValue{Key: []byte(templatePrefix + t.Name), Value: t.Counted}
-	d := newDecoder(kv)
+	row := &mvccpb.KeyValue{Key: []byte(schema.TemplatePrefix + t.Name), Value: t.Counted}
+	d := newDecoder(row)
 	var p actor.PackID
 	for range d.Len() {
 		p = d.pack(p.Owner)
@@ -76,7 +77,7 @@ func eachCounted(t actor.Template, visit func(p actor.PackID, size int64)) error
 			p.N++
 		}
 	}
-	return d.finish(kv)
+	return d.finish(row)
 }
 
 // templateBytes adds up what one tenant's templates store.

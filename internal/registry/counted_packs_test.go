@@ -60,7 +60,7 @@ func TestATemplateThatListsNoPacksCountsAndSoDoesItsHeir(t *testing.T) {
 	acme := newTenant(ctx, r, "acme", 0)
 	old := rebuild(ctx, r, "acme-old")
 	old.Stored = 1
-	must(r.run(ctx, putTemplate(old)...))
+	must(r.Run(ctx, putTemplate(old)...))
 	equal(t, "its bytes", must(r.Tenants().Usage(ctx, acme)).Stored, int64(1))
 	publishOver(ctx, r, actor.Template{Name: "acme-new"}, old, old.Root.Pack)
 	check(r.Templates().Delete(ctx, old.Name))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,11 +14,13 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func dump(t *testing.T, r *Registry) (lines []string) {
-	for _, kv := range first(r.page(t.Context(), span{"\x00", "\xff"}, 1000)) {
-		lines = append(lines, string(kv.Key)+"="+string(kv.Value))
+	for _, row := range first(r.Page(t.Context(), schema.Span{From: "\x00", To: "\xff"}, 1000)) {
+		lines = append(lines, string(row.Key)+"="+string(row.Value))
 	}
 	return lines
 }
@@ -29,10 +30,10 @@ func dump(t *testing.T, r *Registry) (lines []string) {
 func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 	plain, ctx := start(t)
 	join(t, plain, ann)
-	r := dial(t, plain.pool.seeds...)
+	r := dial(t, plain.Addrs()...)
 	var mu sync.Mutex
 	var sent []*pb.TxnRequest
-	twice := must(r.pool.dial(r.pool.seeds[0], grpc.WithUnaryInterceptor(
+	check(r.Pool().Intercept(
 		func(ctx context.Context, method string, req, reply any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 			if txn, ok := req.(*pb.TxnRequest); ok {
 				mu.Lock()
@@ -43,18 +44,14 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 				}
 			}
 			return invoke(ctx, method, req, reply, c, opts...)
-		})))
-	r.pool.close()
-	r.pool.mu.Lock()
-	r.pool.conns = []*grpc.ClientConn{twice}
-	r.pool.mu.Unlock()
+		}))
 	replay := func() {
 		t.Helper()
 		before := dump(t, plain)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, txn := range sent {
-			must(plain.pool.txn(ctx, txn))
+			must(plain.Pool().Txn(ctx, txn))
 			equal(t, "the registry after a late copy", dump(t, plain), before)
 		}
 	}
@@ -91,11 +88,11 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		replay()
 		// A node that was wrongly taken for dead has the same key in its next lease.
 		survivor := actor.Holder{Node: "survivor", Boot: 1}
-		takeLease := &pb.TxnRequest{Success: do(put(nodeKey(survivor), encodeJSON(actor.Node{Holder: survivor})))}
-		must(plain.txn(ctx, takeLease))
+		takeLease := &pb.TxnRequest{Success: kv.Do(kv.Put(schema.NodeKey(survivor), kv.EncodeJSON(actor.Node{Holder: survivor})))}
+		must(plain.Txn(ctx, takeLease))
 		check(r.Nodes().EndLease(ctx, survivor))
-		equal(t, "the ended lease", len(all(must(plain.read(ctx, get(nodeKey(survivor)))), 0)), 0)
-		must(plain.txn(ctx, takeLease))
+		equal(t, "the ended lease", len(kv.All(must(plain.Read(ctx, kv.Get(schema.NodeKey(survivor)))), 0)), 0)
+		must(plain.Txn(ctx, takeLease))
 		replay()
 		if round == 1 {
 			rec = forkAndUndo(t, r, rec, replay)
@@ -115,7 +112,7 @@ func TestCopiesOfTransactionsDoNoHarm(t *testing.T) {
 		}
 		replay()
 	}
-	if slices.ContainsFunc(dump(t, plain), func(line string) bool { return strings.HasPrefix(line, userPrefix) }) {
+	if slices.ContainsFunc(dump(t, plain), func(line string) bool { return strings.HasPrefix(line, schema.UserPrefix) }) {
 		t.Fatal("the index has outlived its actors")
 	}
 }
@@ -148,35 +145,4 @@ func FuzzDecoders(f *testing.F) {
 			equal(t, "the note", must(decodeGarbage(as(encodeGarbage(g)))), g)
 		}
 	})
-}
-
-// A node that was stalled may send a step whose note has the key of one that its collector is
-// removing. etcd refuses a transaction that could put and delete one key, and so all of its batch.
-func TestAStaleStepAndACollectedNoteSpoilNoBatch(t *testing.T) {
-	r, ctx := start(t)
-	join(t, r, ann)
-	stale := activate(t, r, "a", ann)
-	bystander := activate(t, r, "b", ann)
-	next := first(r.Steps().Apply(ctx, ownership.Abandon(stale)))
-	first(r.Steps().Apply(ctx, ownership.Activate(next, ann)))
-	note := first(r.Garbage().Notes(ctx, 0, 1, "", 1))[0]
-
-	// With every lane taken, whatever is queued travels together.
-	r.writes = &batcher{r: r, senders: maxSenders}
-	var errs [3]error
-	var calls sync.WaitGroup
-	var collected atomic.Int64
-	calls.Go(func() { _, _, errs[0] = r.Steps().Apply(ctx, ownership.Abandon(stale)) })
-	calls.Go(func() { _, _, errs[1] = r.Steps().Apply(ctx, deliver(bystander, 1)) })
-	calls.Go(func() { errs[2] = r.Garbage().Collected(ctx, note); collected.Add(1) })
-	eventually(t, "all are queued or done", func() bool {
-		r.writes.mu.Lock()
-		defer r.writes.mu.Unlock()
-		return len(r.writes.queue)+int(collected.Load()) == len(errs)
-	})
-	for jobs := r.writes.take(); len(jobs) > 0; jobs = r.writes.take() {
-		r.writes.send(jobs)
-	}
-	calls.Wait()
-	equal(t, "the errors", errs, [...]error{actor.ErrFenced, nil, nil})
 }

@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // pauseEarly fires a workspace's timers as a node does if two nodes' clocks are past the timeout. By our clock, an hour is then left.
@@ -31,7 +33,7 @@ func pauseEarly(ctx context.Context, t *testing.T, r *Registry) Workspace {
 
 	// A test cannot set the clock back, so it moves the end instead, and leaves the timers alone.
 	w.Ends = time.Now().Add(time.Hour)
-	must(r.write(ctx, deletionKey(w.ID), &pb.TxnRequest{Success: do(put(workspaceKey(w.ID), encodeJSON(w)))}))
+	must(r.Write(ctx, schema.DeletionKey(w.ID), &pb.TxnRequest{Success: kv.Do(kv.Put(schema.WorkspaceKey(w.ID), kv.EncodeJSON(w)))}))
 	return w
 }
 

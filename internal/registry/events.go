@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // An event is written in the same transaction as what it tells of, and stays until a webhook has taken it.
@@ -29,13 +31,13 @@ type Hook struct {
 // hookIDSize is the length of every Hook.ID.
 const hookIDSize = 16
 
-func eventsOf(hookID string) span { return prefixed(eventPrefix + hookID) }
+func eventsOf(hookID string) schema.Span { return schema.Prefixed(schema.EventPrefix + hookID) }
 
 func (h *Hook) removal() []*pb.RequestOp {
 	if h == nil {
 		return nil
 	}
-	return do(delSpan(eventsOf(h.ID)), del(hookTroublePrefix+h.ID))
+	return kv.Do(kv.DelSpan(eventsOf(h.ID)), kv.Del(schema.HookTroublePrefix+h.ID))
 }
 
 // announce returns the writes that queue an event for the admins' webhook, and for that of the actor's tenant. what may be empty, for none.
@@ -51,7 +53,7 @@ func (as Accounts) announce(what actor.EventType, rec actor.Record, l actor.Labe
 		e := actor.Event{ID: "evt_" + strings.ToLower(rand.Text()), Type: what, Timestamp: time.Now().UTC()}
 		e.Data = actor.EventData{ID: rec.ID, UID: rec.UID, Tenant: owner.Name, Template: rec.Template, Rollbacks: rec.Rollbacks, Labelling: l}
 		e.Data.Usage = rec.UsageReport()
-		ops = append(ops, put(eventsOf(h.ID).from+be64(uint64(e.Timestamp.UnixNano()))+e.ID, encodeJSON(e)))
+		ops = append(ops, kv.Put(eventsOf(h.ID).From+schema.BigEndian(uint64(e.Timestamp.UnixNano()))+e.ID, kv.EncodeJSON(e)))
 	}
 	return ops
 }
@@ -76,7 +78,7 @@ func (es Events) SetHook(ctx context.Context, tenant string, w actor.Webhook, ne
 			h.Salt = rand.Text()
 		}
 		a.Hook = &h
-		return do(putAccount(a)), nil
+		return kv.Do(putAccount(a)), nil
 	})
 	return h, err
 }
@@ -90,7 +92,7 @@ func (es Events) DeleteHook(ctx context.Context, tenant string) error {
 		ops := a.Hook.removal()
 		a.Hook = nil
 		if tenant == "" {
-			return append(ops, del(tenantPrefix)), nil
+			return append(ops, kv.Del(schema.TenantPrefix)), nil
 		}
 		return append(ops, putAccount(a)), nil
 	})
@@ -101,27 +103,27 @@ func (es Events) Status(ctx context.Context, h *Hook) (s actor.WebhookStatus, er
 	if h == nil {
 		return s, errNoHook
 	}
-	resp, err := es.r.run(ctx, countOf(eventsOf(h.ID)), get(hookTroublePrefix+h.ID))
+	resp, err := es.r.Run(ctx, countOf(eventsOf(h.ID)), kv.Get(schema.HookTroublePrefix+h.ID))
 	if err != nil {
 		return s, err
 	}
 	s = actor.WebhookStatus{Webhook: h.Webhook, Pending: counted(resp, 0)}
-	if kv := one(resp, 1); kv != nil {
-		s.WebhookTrouble, err = decodeJSON[actor.WebhookTrouble](kv)
+	if row := kv.One(resp, 1); row != nil {
+		s.WebhookTrouble, err = kv.DecodeJSON[actor.WebhookTrouble](row)
 	}
 	return s, err
 }
 
 // HooksWithEvents returns the ids of the webhooks for which events wait. It makes one read for each, and one more.
 func (es Events) HooksWithEvents(ctx context.Context) (ids []string, _ error) {
-	for rest := prefixed(eventPrefix); ; {
-		kvs, _, err := es.r.peek(ctx, rest, 1)
+	for rest := schema.Prefixed(schema.EventPrefix); ; {
+		kvs, _, err := es.r.Peek(ctx, rest, 1)
 		if err != nil || len(kvs) == 0 {
 			return ids, err
 		}
-		id := string(kvs[0].Key[len(eventPrefix):][:hookIDSize])
+		id := string(kvs[0].Key[len(schema.EventPrefix):][:hookIDSize])
 		ids = append(ids, id)
-		rest.from = eventsOf(id).to
+		rest.From = eventsOf(id).To
 	}
 }
 
@@ -139,14 +141,14 @@ func (e PendingEvent) Follows(other PendingEvent) bool { return e.key > other.ke
 // catalog has, so that no rebuild undoes what a webhook was told.
 func (es Events) Pending(ctx context.Context, hookID string, after PendingEvent, limit int) (events []PendingEvent, _ error) {
 	index := eventsOf(hookID)
-	kvs, _, err := es.r.page(ctx, index.beyond(max(after.key, index.from)), limit)
+	kvs, _, err := es.r.Page(ctx, index.Beyond(max(after.key, index.From)), limit)
 	if err != nil || len(kvs) == 0 {
 		return nil, err
 	}
 	var latest int64
-	for _, kv := range kvs {
-		events = append(events, PendingEvent{ID: string(kv.Key[len(index.from+be64(0)):]), Body: kv.Value, key: string(kv.Key)})
-		latest = max(latest, kv.ModRevision)
+	for _, row := range kvs {
+		events = append(events, PendingEvent{ID: string(row.Key[len(index.From+schema.BigEndian(0)):]), Body: row.Value, key: string(row.Key)})
+		latest = max(latest, row.ModRevision)
 	}
 	return events, es.r.AwaitRecorded(ctx, latest)
 }
@@ -155,9 +157,9 @@ func (es Events) Pending(ctx context.Context, hookID string, after PendingEvent,
 func (es Events) Delivered(ctx context.Context, events []PendingEvent) error {
 	var ops []*pb.RequestOp
 	for _, e := range events {
-		ops = append(ops, del(e.key))
+		ops = append(ops, kv.Del(e.key))
 	}
-	_, err := es.r.run(ctx, folded(ops)...)
+	_, err := es.r.Run(ctx, kv.Folded(ops)...)
 	return err
 }
 
@@ -171,14 +173,14 @@ func (es Events) NoteOutcome(ctx context.Context, h *Hook, failure string, most 
 		s.Failure = failure
 		var ops []*pb.RequestOp
 		if s.Pending > most {
-			oldest, _, err := es.r.page(ctx, eventsOf(h.ID), int(min(s.Pending-most, keysPerPage)))
+			oldest, _, err := es.r.Page(ctx, eventsOf(h.ID), int(min(s.Pending-most, kv.KeysPerPage)))
 			if err != nil || len(oldest) == 0 {
 				return err
 			}
 			s.Dropped += int64(len(oldest))
-			ops = do(delSpan(span{eventsOf(h.ID).from, only(string(oldest[len(oldest)-1].Key)).to}))
+			ops = kv.Do(kv.DelSpan(schema.Span{From: eventsOf(h.ID).From, To: only(string(oldest[len(oldest)-1].Key)).To}))
 		}
-		if _, err := es.r.run(ctx, append(ops, put(hookTroublePrefix+h.ID, encodeJSON(s.WebhookTrouble)))...); err != nil {
+		if _, err := es.r.Run(ctx, append(ops, kv.Put(schema.HookTroublePrefix+h.ID, kv.EncodeJSON(s.WebhookTrouble)))...); err != nil {
 			return err
 		}
 	}
@@ -187,13 +189,13 @@ func (es Events) NoteOutcome(ctx context.Context, h *Hook, failure string, most 
 // DropIfDeleted forgets the events of a webhook that no account has. A node may have queued them just after its deletion.
 func (es Events) DropIfDeleted(ctx context.Context, hookID string) error {
 	exists := false
-	err := es.r.eachAt(ctx, prefixed(tenantPrefix), 0, func(kv *mvccpb.KeyValue) error {
-		a, err := decodeJSON[Account](kv)
+	err := es.r.eachAt(ctx, schema.Prefixed(schema.TenantPrefix), 0, func(row *mvccpb.KeyValue) error {
+		a, err := kv.DecodeJSON[Account](row)
 		exists = exists || a.Hook != nil && a.Hook.ID == hookID
 		return err
 	})
 	if err == nil && !exists {
-		_, err = es.r.run(ctx, (&Hook{ID: hookID}).removal()...)
+		_, err = es.r.Run(ctx, (&Hook{ID: hookID}).removal()...)
 	}
 	return err
 }

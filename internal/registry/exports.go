@@ -10,12 +10,11 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
-// exportPrefix is followed by an export's random name. The value is an Export.
-const exportPrefix = "xp/"
-
-func exportKey(name actor.UID) string { return exportPrefix + string(name[:]) }
+func exportKey(name actor.UID) string { return schema.ExportPrefix + string(name[:]) }
 
 // ExportLasts is how long an export's checkpoint is kept without a Renew. A wrong clock can only make an export fail.
 const ExportLasts = 5 * time.Minute
@@ -46,40 +45,40 @@ func beginExport(source actor.Record, plan ownership.ForkPlan) []*pb.RequestOp {
 	e := Export{Name: plan.Export, Actor: source.UID, Seq: source.Settled, Rollbacks: source.Rollbacks, Until: time.Now().Add(ExportLasts)}
 	e.Head = actor.Head{Epoch: source.Head.Epoch, Root: plan.Root, Build: plan.Build, Lasting: plan.Lasting}
 	e.Timers = withoutEpochs(plan.Timers)
-	return do(
-		put(exportKey(e.Name), encodeJSON(e)),
-		put(holderKey(e.Root.Pack, e.Name), encodeJSON(passingHolder{Export: e.Name})),
+	return kv.Do(
+		kv.Put(exportKey(e.Name), kv.EncodeJSON(e)),
+		kv.Put(schema.HolderKey(e.Root.Pack, e.Name), kv.EncodeJSON(passingHolder{Export: e.Name})),
 		putGarbage(actor.Garbage{Owner: e.Name, Unpin: e.Root.Pack}, 0),
 	)
 }
 
 // Get returns an export. It is NotFound before the export has begun, and once it is over.
 func (es Exports) Get(ctx context.Context, name actor.UID) (Export, error) {
-	resp, err := es.r.read(ctx, get(exportKey(name)))
+	resp, err := es.r.Read(ctx, kv.Get(exportKey(name)))
 	if err != nil {
 		return Export{}, err
 	}
-	if one(resp, 0) == nil {
+	if kv.One(resp, 0) == nil {
 		return Export{}, actor.Errorf(actor.NotFound, "the export's checkpoint is not kept")
 	}
-	e, err := decodeJSON[Export](one(resp, 0))
-	e.began = one(resp, 0).CreateRevision
+	e, err := kv.DecodeJSON[Export](kv.One(resp, 0))
+	e.began = kv.One(resp, 0).CreateRevision
 	return e, err
 }
 
 // Undone returns the ids of the requests before an export that a crash has undone, and that no checkpoint holds yet.
 func (es Exports) Undone(ctx context.Context, e Export) ([]actor.Entry, error) {
-	ids := span{entriesOf(e.Actor).from, entryKey(e.Actor, e.Seq+1)}
-	then := getSpan(ids)
+	ids := schema.Span{From: schema.EntriesOf(e.Actor).From, To: schema.EntryKey(e.Actor, e.Seq+1)}
+	then := kv.GetSpan(ids)
 	then.GetRequestRange().Revision = e.began // A later commit moves them to its own checkpoint.
-	resp, err := es.r.run(ctx, then)
+	resp, err := es.r.Run(ctx, then)
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		resp, err = es.r.read(ctx, getSpan(ids))
+		resp, err = es.r.Read(ctx, kv.GetSpan(ids))
 	}
 	if err != nil {
 		return nil, err
 	}
-	entries, err := decodeAll(all(resp, 0), decodeEntry)
+	entries, err := kv.DecodeAll(kv.All(resp, 0), decodeEntry)
 	for i := range entries {
 		entries[i].Undone = true
 	}
@@ -90,13 +89,13 @@ func (es Exports) Undone(ctx context.Context, e Export) ([]actor.Entry, error) {
 func (es Exports) Renew(ctx context.Context, e Export) error {
 	e.Until = time.Now().Add(ExportLasts)
 	key := exportKey(e.Name)
-	_, err := es.r.txn(ctx, &pb.TxnRequest{Compare: when(present(key)), Success: do(put(key, encodeJSON(e)))})
+	_, err := es.r.Txn(ctx, &pb.TxnRequest{Compare: kv.When(kv.Present(key)), Success: kv.Do(kv.Put(key, kv.EncodeJSON(e)))})
 	return err
 }
 
 // End lets an export's checkpoint go.
 func (es Exports) End(ctx context.Context, e Export) error {
-	_, err := es.r.run(ctx, del(exportKey(e.Name)), del(holderKey(e.Root.Pack, e.Name)))
+	_, err := es.r.Run(ctx, kv.Del(exportKey(e.Name)), kv.Del(schema.HolderKey(e.Root.Pack, e.Name)))
 	return err
 }
 
@@ -109,6 +108,6 @@ func (es Exports) dismissIfOver(ctx context.Context, name actor.UID, holder stri
 	if time.Now().Before(e.Until) {
 		return ErrInUse
 	}
-	_, err = es.r.run(ctx, del(exportKey(name)), del(holder))
+	_, err = es.r.Run(ctx, kv.Del(exportKey(name)), kv.Del(holder))
 	return err
 }

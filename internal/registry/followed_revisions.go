@@ -9,6 +9,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -19,11 +21,11 @@ const followEvery = 500 * time.Millisecond
 
 // FollowRevisions is BeginRevisions for a process that has no lease. It writes nothing. The caller must run Follow.
 func (r *Registry) FollowRevisions(ctx context.Context) (*Revisions, error) {
-	resp, err := r.read(ctx, getCatalogState())
+	resp, err := r.Read(ctx, kv.GetCatalogState())
 	if err != nil {
 		return nil, err
 	}
-	v := &Revisions{r: r, generation: r.Catalog().stateIn(ctx, resp).Generation, startedAt: resp.Header.Revision + 1}
+	v := &Revisions{r: r, generation: r.Catalog().StateIn(ctx, resp).Generation, startedAt: resp.Header.Revision + 1}
 	v.beats = []int64{math.MaxInt64}                        // The catalog never passes this one.
 	v.reached, _ = lru.New[uint64, int64](rememberedStarts) // New fails only for a size below 1.
 	return v, v.followLatest(ctx)
@@ -34,12 +36,12 @@ func (v *Revisions) Follow(ctx context.Context, lease time.Duration) {
 	var last int64
 	heard := time.Now()
 	for wait.Sleep(ctx, followEvery) == nil {
-		resp, err := v.r.read(ctx, get(lastBeatKey(startKey(v.followed()))), getCatalogState())
+		resp, err := v.r.Read(ctx, kv.Get(lastBeatKey(schema.StartKey(v.followed()))), kv.GetCatalogState())
 		if err != nil {
 			continue
 		}
-		v.r.Catalog().stateIn(ctx, resp) // This notes how far the catalog has come.
-		switch beat := one(resp, 0); {
+		v.r.Catalog().StateIn(ctx, resp) // This notes how far the catalog has come.
+		switch beat := kv.One(resp, 0); {
 		case beat != nil && beat.ModRevision != last:
 			last = beat.ModRevision
 			heard = time.Now()
@@ -58,12 +60,12 @@ func (v *Revisions) followed() uint64 {
 
 // followLatest turns to the start that has had the latest heartbeat.
 func (v *Revisions) followLatest(ctx context.Context) error {
-	resp, err := v.r.read(ctx, getSpan(prefixed(lastBeatPrefix)))
+	resp, err := v.r.Read(ctx, kv.GetSpan(schema.Prefixed(schema.LastBeatPrefix)))
 	if err != nil {
 		return err
 	}
 	var latest *mvccpb.KeyValue
-	for _, beat := range all(resp, 0) {
+	for _, beat := range kv.All(resp, 0) {
 		if beat.ModRevision > latest.GetModRevision() {
 			latest = beat
 		}
@@ -73,7 +75,7 @@ func (v *Revisions) followLatest(ctx context.Context) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if start := binary.BigEndian.Uint64(latest.Key[len(lastBeatPrefix):]); start != v.start {
+	if start := binary.BigEndian.Uint64(latest.Key[len(schema.LastBeatPrefix):]); start != v.start {
 		v.start = start
 		v.beats = []int64{latest.CreateRevision}
 	}

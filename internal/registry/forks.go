@@ -11,6 +11,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // Forks has the calls that plan a fork, a snapshot or a rewind. Steps.Apply carries a plan out.
@@ -99,7 +101,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 	origin := actor.Origin{Source: source.UID, Checkpoint: source.Head.Epoch, Rollbacks: source.Rollbacks, Pin: b.Root.Pack, Call: b.Mark()}
 	txn := new(pb.TxnRequest)
 	if b.Series != (actor.Series{}) {
-		txn.Compare = when(isCurrent(b.Series))
+		txn.Compare = kv.When(isCurrent(b.Series))
 	}
 	var ops []*pb.RequestOp
 	if !b.Root.IsZero() {
@@ -112,7 +114,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 	for _, id := range b.Forks {
 		rec := actor.Record{
 			ID:       id,
-			UID:      newActorUID(source.TemplateFamily()),
+			UID:      schema.NewActorUID(source.TemplateFamily()),
 			Template: source.Template,
 			Fence:    floorOf(source.Fence),
 			LastNode: source.LastNode,
@@ -124,7 +126,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Cooled:   actor.Cooled{NeedsTier: source.Cooled.NeedsTier},
 			Born:     time.Now().Unix(),
 		}
-		txn.Compare = append(txn.Compare, absent(recordKey(id)))
+		txn.Compare = append(txn.Compare, kv.Absent(schema.RecordKey(id)))
 		ops = append(ops, putActor(rec)...)
 		ops = append(ops, accounts.announce(actor.EventCreated, rec, actor.Labelling{})...)
 		if !b.Expiry.At.IsZero() {
@@ -136,7 +138,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 		t := actor.Template{
 			Name:    b.Snapshot,
 			Spec:    b.Spec,
-			UID:     newTemplateUID(),
+			UID:     schema.NewTemplateUID(),
 			Root:    b.Root,
 			Build:   b.Build,
 			Lasting: b.Lasting,
@@ -151,20 +153,20 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 		t.E2BName = b.E2BName
 		t.OfTemplate, t.OfTemplateUID = source.Template, source.TemplateUID
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
-		txn.Compare = append(txn.Compare, absent(templatePrefix+t.Name), absent(familyKey(t.UID)))
-		ops = append(ops, put(familyKey(t.UID), nil))
+		txn.Compare = append(txn.Compare, kv.Absent(schema.TemplatePrefix+t.Name), kv.Absent(schema.FamilyKey(t.UID)))
+		ops = append(ops, kv.Put(schema.FamilyKey(t.UID), nil))
 		ops = append(ops, putTemplate(t)...)
 	}
 	if b.Export != (actor.UID{}) {
-		txn.Compare = append(txn.Compare, absent(exportKey(b.Export)))
+		txn.Compare = append(txn.Compare, kv.Absent(exportKey(b.Export)))
 		ops = append(ops, beginExport(source, b)...)
 	}
 	if b.Source != "" {
-		key := forkedKey(source.UID, b.Call)
-		txn.Compare = append(txn.Compare, absent(key))
-		ops = append(ops, put(key, encodeForked(origin)))
+		key := schema.ForkedKey(source.UID, b.Call)
+		txn.Compare = append(txn.Compare, kv.Absent(key))
+		ops = append(ops, kv.Put(key, encodeForked(origin)))
 	}
-	txn.Success = folded(ops)
+	txn.Success = kv.Folded(ops)
 	return withAdmission(txn, b.Admission), nil
 }
 
@@ -175,23 +177,23 @@ func encodeForked(o actor.Origin) []byte {
 	return e.Writer
 }
 
-func decodeForked(source actor.UID, kv *mvccpb.KeyValue) (actor.Origin, error) {
-	d := newDecoder(kv)
+func decodeForked(source actor.UID, row *mvccpb.KeyValue) (actor.Origin, error) {
+	d := newDecoder(row)
 	o := actor.Origin{Source: source}
 	o.Checkpoint = actor.Epoch(d.number())
 	o.Rollbacks = d.number()
-	return o, d.finish(kv)
+	return o, d.finish(row)
 }
 
 // putActor returns the operations that write a new record, and the keys that follow from it.
 func putActor(rec actor.Record) []*pb.RequestOp {
-	ops := do(put(recordKey(rec.ID), encodeRecord(rec, stamp{})), put(userKey(rec.UID), []byte(rec.ID)))
+	ops := kv.Do(kv.Put(schema.RecordKey(rec.ID), encodeRecord(rec, stamp{})), kv.Put(schema.UserKey(rec.UID), []byte(rec.ID)))
 	return append(ops, holdPin(rec.Origin, rec.UID)...)
 }
 
 // putTemplate returns the operations that write a template, and the keys that follow from it.
 func putTemplate(t actor.Template) []*pb.RequestOp {
-	ops := do(put(templatePrefix+t.Name, encodeTemplate(t)), put(ownerKey(t.UID), []byte(t.Name)))
+	ops := kv.Do(kv.Put(schema.TemplatePrefix+t.Name, encodeTemplate(t)), kv.Put(schema.OwnerKey(t.UID), []byte(t.Name)))
 	return append(ops, holdPin(t.Origin, t.UID)...)
 }
 
@@ -214,21 +216,21 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 	rest.Limits = want.Limits
 	var gets []*pb.RequestOp
 	for _, id := range want.Forks {
-		gets = append(gets, get(recordKey(id)))
+		gets = append(gets, kv.Get(schema.RecordKey(id)))
 	}
 	// The read is too large for a batch. It is made at one revision, so it shows all that a fork's step made, or none.
-	resp, err := fk.r.run(ctx, append(gets, get(templatePrefix+want.Snapshot), get(forkedKey(source, want.Call)))...)
+	resp, err := fk.r.Run(ctx, append(gets, kv.Get(schema.TemplatePrefix+want.Snapshot), kv.Get(schema.ForkedKey(source, want.Call)))...)
 	if err != nil {
 		return rest, from, err
 	}
-	if kv := one(resp, len(gets)+1); kv != nil {
-		from, err = decodeForked(source, kv)
-		return actor.ForkTargets{}, from, cmp.Or(err, fk.r.AwaitCatalog(ctx, kv.CreateRevision, false))
+	if row := kv.One(resp, len(gets)+1); row != nil {
+		from, err = decodeForked(source, row)
+		return actor.ForkTargets{}, from, cmp.Or(err, fk.r.AwaitCatalog(ctx, row.CreateRevision, false))
 	}
 
 	var conflict error
 	var latest int64 // latest is the revision at which this call last made a target.
-	include := func(kv *mvccpb.KeyValue, o actor.Origin, ifAnothers error) {
+	include := func(row *mvccpb.KeyValue, o actor.Origin, ifAnothers error) {
 		// Releases before format 8 left no mark of the source's id.
 		madeByThisCall := o.Source == source && o.Call == want.Call || want.Source != "" && o.Call == want.Mark()
 		if !madeByThisCall {
@@ -240,29 +242,29 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 		}
 		from.Checkpoint = min(from.Checkpoint, o.Checkpoint)
 		from.Rollbacks = max(from.Rollbacks, o.Rollbacks)
-		latest = max(latest, kv.CreateRevision)
+		latest = max(latest, row.CreateRevision)
 	}
 	for i, id := range want.Forks {
-		kv := one(resp, i)
-		if kv == nil {
+		row := kv.One(resp, i)
+		if row == nil {
 			rest.Forks = append(rest.Forks, id)
 			continue
 		}
-		rec, err := decodeRecord(kv)
+		rec, err := decodeRecord(row)
 		if err != nil {
 			return rest, from, err
 		}
-		include(kv, rec.Origin, idTaken(id))
+		include(row, rec.Origin, idTaken(id))
 	}
-	if kv := one(resp, len(gets)); kv == nil {
+	if row := kv.One(resp, len(gets)); row == nil {
 		rest.Snapshot = want.Snapshot
 	} else {
-		t, err := decodeTemplate(kv)
+		t, err := decodeTemplate(row)
 		if err != nil {
 			return rest, from, err
 		}
 		taken := actor.Errorf(actor.Conflict, "template %q exists, and cannot be replaced: delete it first, or use another name", t.Name)
-		include(kv, t.Origin, taken)
+		include(row, t.Origin, taken)
 	}
 	hasTakenEffect := want.Source != "" && latest != 0 // One step made all of its targets.
 	if !hasTakenEffect && (conflict != nil || !rest.Empty()) {

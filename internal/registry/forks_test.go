@@ -8,6 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func packs(owner actor.UID, count int) (ids []actor.PackID) {
@@ -31,8 +32,8 @@ func bear(ctx context.Context, r *Registry, rec actor.Record, want actor.ForkTar
 }
 
 func pinKeys(t *testing.T, r *Registry) (n int) {
-	for _, prefix := range []string{loanPrefix, pinPrefix, holderPrefix} {
-		n += len(first(r.page(t.Context(), prefixed(prefix), 1<<20)))
+	for _, prefix := range []string{schema.LoanPrefix, schema.PinPrefix, schema.HolderPrefix} {
+		n += len(first(r.Page(t.Context(), schema.Prefixed(prefix), 1<<20)))
 	}
 	return n
 }

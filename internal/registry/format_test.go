@@ -15,22 +15,24 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 )
 
 // A member that still runs an older Torpor has a registry with no name for the cluster.
 func TestAClientRefusesARegistryInAnOldFormat(t *testing.T) {
 	r, ctx := start(t)
-	revision := must(r.run(ctx, del(clusterKey))).Header.Revision
+	revision := must(r.Run(ctx, kv.Del(schema.ClusterKey))).Header.Revision
 
-	if _, err := Connect(ctx, r.pool.seeds, keys, "", nil); !errors.Is(err, logmark.ErrOldFormat) {
+	if _, err := Connect(ctx, r.Addrs(), keys, "", nil); !errors.Is(err, logmark.ErrOldFormat) {
 		t.Errorf("Connect says %v", err)
 	}
-	if _, err := ConnectToRebuild(ctx, r.pool.seeds, keys); !errors.Is(err, logmark.ErrOldFormat) {
+	if _, err := ConnectToRebuild(ctx, r.Addrs(), keys); !errors.Is(err, logmark.ErrOldFormat) {
 		t.Errorf("ConnectToRebuild says %v", err)
 	}
-	equal(t, "the registry's revision", must(r.read(ctx, get(identityKey))).Header.Revision, revision)
+	equal(t, "the registry's revision", must(r.Read(ctx, kv.Get(schema.IdentityKey))).Header.Revision, revision)
 }
 
 // For a while, a rebuild leaves the registry with no name for the cluster too.
@@ -39,11 +41,11 @@ func TestAHalfRebuiltRegistryIsNotTakenForAnOldOne(t *testing.T) {
 	dir := t.TempDir()
 	m := must(server.Start(ctx, server.Config{Dir: dir, Keys: keys}))
 	r := dial(t, m.Addr())
-	check(r.become(ctx, rebuilding+"interrupted"))
+	check(r.Become(ctx, schema.Rebuilding+"interrupted"))
 	check(r.deleteAll(ctx))
 	// A compaction removes the name from etcd's history too.
-	revision := must(r.run(ctx, put(floorKey, nil))).Header.Revision
-	must(pb.NewKVClient(r.pool.members()[0]).Compact(ctx, &pb.CompactionRequest{Revision: revision, Physical: true}))
+	revision := must(r.Run(ctx, kv.Put(schema.FloorKey, nil))).Header.Revision
+	must(pb.NewKVClient(r.Pool().Members()[0]).Compact(ctx, &pb.CompactionRequest{Revision: revision, Physical: true}))
 	check(m.Close())
 
 	again := must(ConnectToRebuild(ctx, []string{startMember(t, dir).Addr()}, keys))
@@ -65,10 +67,10 @@ func TestTheFormatIsNotRaisedWhileAnotherNodeHasALease(t *testing.T) {
 
 func TestANodeThatHasMissedAnUpgradeTakesNoNewLease(t *testing.T) {
 	r, ctx := start(t)
-	old := dial(t, r.pool.seeds...)
+	old := dial(t, r.Addrs()...)
 	session := must(old.Nodes().Join(ctx, actor.Node{Holder: ann}, time.Hour))
-	later := put(formatKey, []byte(strconv.Itoa(actor.Format+1)))
-	must(r.txn(ctx, &pb.TxnRequest{Success: append(heartbeat.End(nodeKey(ann)), later)}))
+	later := kv.Put(schema.FormatKey, []byte(strconv.Itoa(actor.Format+1)))
+	must(r.Txn(ctx, &pb.TxnRequest{Success: append(heartbeat.End(schema.NodeKey(ann)), later)}))
 	session.wakeKeep()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute) // The limit only turns a hang into a failure.
 	defer cancel()
@@ -83,38 +85,38 @@ func TestANodeThatHasMissedAnUpgradeTakesNoNewLease(t *testing.T) {
 
 func TestARaiseOfTheFormatLocksOutEarlierClientsAndNoOthers(t *testing.T) {
 	r, ctx := start(t)
-	must(r.run(ctx, put(formatKey, []byte("8"))))
-	waiting := dial(t, r.pool.seeds...)
-	conn := must(grpc.NewClient(r.pool.seeds[0], grpc.WithTransportCredentials(credentials.NewTLS(keys.TLS())), grpc.WithNoProxy()))
+	must(r.Run(ctx, kv.Put(schema.FormatKey, []byte("8"))))
+	waiting := dial(t, r.Addrs()...)
+	conn := must(grpc.NewClient(r.Addrs()[0], grpc.WithTransportCredentials(credentials.NewTLS(keys.TLS())), grpc.WithNoProxy()))
 	defer conn.Close()
 	// An earlier release makes each transaction conditional on the value that it first read.
-	asOfOld := &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: do(get(clusterKey))}
+	asOfOld := &pb.TxnRequest{Compare: kv.When(kv.ValueIs(schema.IdentityKey, r.Instance())), Success: kv.Do(kv.Get(schema.ClusterKey))}
 	equal(t, "whether an old client is served before", must(pb.NewKVClient(conn).Txn(ctx, asOfOld)).Succeeded, true)
 
 	must(r.RaiseFormat(ctx, ann.Node))
 	_, err := pb.NewKVClient(conn).Txn(ctx, asOfOld)
 	equal(t, "whether a new member refuses it", strings.Contains(fmt.Sprint(err), actor.ErrTooNew.Error()), true)
-	equal(t, "whether an old member would serve it", must(r.pool.txn(ctx, asOfOld)).Succeeded, false)
-	for _, client := range []*Registry{r, waiting, dial(t, r.pool.seeds...)} {
+	equal(t, "whether an old member would serve it", must(r.Pool().Txn(ctx, asOfOld)).Succeeded, false)
+	for _, client := range []*Registry{r, waiting, dial(t, r.Addrs()...)} {
 		check(client.CheckSameFormat(ctx))
-		equal(t, "the registry's instance", client.Instance(), r.identity)
+		equal(t, "the registry's instance", client.Instance(), r.Instance())
 	}
 	must(waiting.Rebuild(ctx, sourceOf(ctx, r, 2)))
-	equal(t, "a client after a rebuild", errors.Is(r.CheckFormat(ctx), ErrReplaced), true)
+	equal(t, "a client after a rebuild", errors.Is(r.CheckFormat(ctx), kv.ErrReplaced), true)
 }
 
 // Format 3 recorded no format, so its registry looks like a new one.
 func TestTheFirstRecordOfAFormatLocksOutClientsOfFormat3(t *testing.T) {
 	r, ctx := start(t)
-	asOfOld := &pb.TxnRequest{Compare: when(valueIs(identityKey, r.identity)), Success: do(get(clusterKey))}
-	equal(t, "whether an old member serves it before", must(r.pool.txn(ctx, asOfOld)).Succeeded, true)
+	asOfOld := &pb.TxnRequest{Compare: kv.When(kv.ValueIs(schema.IdentityKey, r.Instance())), Success: kv.Do(kv.Get(schema.ClusterKey))}
+	equal(t, "whether an old member serves it before", must(r.Pool().Txn(ctx, asOfOld)).Succeeded, true)
 	must(r.RaiseFormat(ctx, ann.Node))
-	equal(t, "whether an old member would serve it then", must(r.pool.txn(ctx, asOfOld)).Succeeded, false)
+	equal(t, "whether an old member would serve it then", must(r.Pool().Txn(ctx, asOfOld)).Succeeded, false)
 }
 
 func TestTheFormatIsNotSwitchedWhileAnOlderNodeHasALease(t *testing.T) {
 	r, ctx := start(t)
-	must(r.run(ctx, put(formatKey, []byte(strconv.Itoa(actor.Format-1)))))
+	must(r.Run(ctx, kv.Put(schema.FormatKey, []byte(strconv.Itoa(actor.Format-1)))))
 	must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Format: actor.Format}, time.Hour))
 	older := must(r.Nodes().Join(ctx, actor.Node{Holder: bob, Format: actor.Format - 1}, time.Hour))
 	err := r.SwitchFormat(ctx)
@@ -128,13 +130,13 @@ func TestTheFormatIsNotSwitchedWhileAnOlderNodeHasALease(t *testing.T) {
 }
 
 func TestAClientStopsAtALaterFormatAndAtAnUndoneRaise(t *testing.T) {
-	for format, want := range map[int]error{actor.Format + 1: actor.ErrTooNew, actor.Format - 1: ErrReplaced} {
+	for format, want := range map[int]error{actor.Format + 1: actor.ErrTooNew, actor.Format - 1: kv.ErrReplaced} {
 		t.Run(strconv.Itoa(format), func(t *testing.T) {
 			r, ctx := start(t)
 			must(r.RaiseFormat(ctx, ann.Node))
-			must(r.run(ctx, put(identityKey, []byte(r.identity+logmark.Raised+strconv.Itoa(format)))))
-			_, err := r.read(ctx, get(clusterKey))
-			equal(t, "whether it is refused", errors.Is(err, ErrReplaced), true)
+			must(r.Run(ctx, kv.Put(schema.IdentityKey, []byte(r.Instance()+logmark.Raised+strconv.Itoa(format)))))
+			_, err := r.Read(ctx, kv.Get(schema.ClusterKey))
+			equal(t, "whether it is refused", errors.Is(err, kv.ErrReplaced), true)
 			equal(t, "whether it says why", errors.Is(r.WhyReplaced(), want), true)
 		})
 	}

@@ -10,15 +10,17 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // putGarbage returns the operation that leaves a note for the collector. The note of the
 // deletion of an owner that has lent packs, or has fallbacks, gets a fixed key, so that Deleting can find it.
 func putGarbage(g actor.Garbage, revision int64) *pb.RequestOp {
 	if !g.Deleted.IsZero() && (g.Lent != actor.PackID{} || len(g.DeletedFallbacks) > 0) {
-		return put(deletedKey(g.Owner), encodeGarbage(g))
+		return kv.Put(schema.DeletedKey(g.Owner), encodeGarbage(g))
 	}
-	return put(garbageKey(g.Owner, revision), encodeGarbage(g))
+	return kv.Put(schema.GarbageKey(g.Owner, revision), encodeGarbage(g))
 }
 
 // Note is Garbage that waits for the collector.
@@ -38,21 +40,21 @@ func (r *Registry) Garbage() Garbage { return Garbage{r} }
 func (gb Garbage) Notes(ctx context.Context, i, n int, after string, limit int) (notes []Note, more bool, err error) {
 	bound := func(i int) string {
 		if i == n {
-			return prefixed(garbagePrefix).to
+			return schema.Prefixed(schema.GarbagePrefix).To
 		}
-		return garbagePrefix + string(binary.BigEndian.AppendUint16(nil, uint16(i<<16/n)))
+		return schema.GarbagePrefix + string(binary.BigEndian.AppendUint16(nil, uint16(i<<16/n)))
 	}
-	share := span{bound(i), bound(i + 1)}
-	if after >= share.from {
-		share = share.beyond(after)
+	share := schema.Span{From: bound(i), To: bound(i + 1)}
+	if after >= share.From {
+		share = share.Beyond(after)
 	}
-	kvs, more, err := gb.r.page(ctx, share, limit)
+	kvs, more, err := gb.r.Page(ctx, share, limit)
 	if err != nil {
 		return nil, false, err
 	}
-	notes, err = decodeAll(kvs, func(kv *mvccpb.KeyValue) (Note, error) {
-		g, err := decodeGarbage(kv)
-		return Note{Garbage: g, Key: string(kv.Key), Revision: kv.ModRevision}, err
+	notes, err = kv.DecodeAll(kvs, func(row *mvccpb.KeyValue) (Note, error) {
+		g, err := decodeGarbage(row)
+		return Note{Garbage: g, Key: string(row.Key), Revision: row.ModRevision}, err
 	})
 	return notes, more, err
 }
@@ -60,12 +62,12 @@ func (gb Garbage) Notes(ctx context.Context, i, n int, after string, limit int) 
 // Collected removes notes whose packs are gone. It stays out of the batches of writes: etcd refuses a whole
 // transaction that could put a key and delete it, and a stale step may hold such a note.
 func (gb Garbage) Collected(ctx context.Context, notes ...Note) error {
-	for some := range slices.Chunk(notes, maxBatch) {
+	for some := range slices.Chunk(notes, kv.MaxBatch) {
 		txn := new(pb.TxnRequest)
 		for _, n := range some {
-			txn.Success = append(txn.Success, del(n.Key))
+			txn.Success = append(txn.Success, kv.Del(n.Key))
 		}
-		if _, err := gb.r.txn(ctx, txn); err != nil {
+		if _, err := gb.r.Txn(ctx, txn); err != nil {
 			return err
 		}
 	}
@@ -74,17 +76,17 @@ func (gb Garbage) Collected(ctx context.Context, notes ...Note) error {
 
 // Stranded returns the unpublished templates whose builders have no lease.
 func (tb TemplateBuilds) Stranded(ctx context.Context) (map[actor.UID]actor.Holder, error) {
-	resp, err := tb.r.read(ctx, getSpan(prefixed(buildPrefix)))
+	resp, err := tb.r.Read(ctx, kv.GetSpan(schema.Prefixed(schema.BuildPrefix)))
 	if err != nil {
 		return nil, err
 	}
-	builds, err := decodeAll(all(resp, 0), decodeJSON[build])
+	builds, err := kv.DecodeAll(kv.All(resp, 0), kv.DecodeJSON[build])
 	stranded := map[actor.UID]actor.Holder{}
 	for _, b := range builds {
-		if resp, err = tb.r.read(ctx, get(nodeKey(b.By))); err != nil {
+		if resp, err = tb.r.Read(ctx, kv.Get(schema.NodeKey(b.By))); err != nil {
 			break
 		}
-		if one(resp, 0) == nil {
+		if kv.One(resp, 0) == nil {
 			stranded[b.UID] = b.By
 		}
 	}
@@ -94,8 +96,8 @@ func (tb TemplateBuilds) Stranded(ctx context.Context) (map[actor.UID]actor.Hold
 // Reap is Templates.Abort, unless by has a lease.
 func (tb TemplateBuilds) Reap(ctx context.Context, uid actor.UID, by actor.Holder) error {
 	txn := abortTxn(uid)
-	txn.Compare = append(txn.Compare, absent(nodeKey(by)))
-	_, err := tb.r.txn(ctx, txn)
+	txn.Compare = append(txn.Compare, kv.Absent(schema.NodeKey(by)))
+	_, err := tb.r.Txn(ctx, txn)
 	return err
 }
 
@@ -123,41 +125,42 @@ func (gb Garbage) Owner(ctx context.Context, uid actor.UID) (Owner, error) {
 		gone
 		named // named is the record or the template that actorID or templateName names.
 	)
-	index := do(get(userKey(uid)), get(ownerKey(uid)), get(buildKey(uid)), get(familyKey(uid)), get(goneKey(uid)))
-	resp, err := gb.r.read(ctx, index...)
+	index := kv.Do(kv.Get(schema.UserKey(uid)), kv.Get(schema.OwnerKey(uid)), kv.Get(schema.BuildKey(uid)), kv.Get(schema.FamilyKey(uid)),
+		kv.Get(schema.GoneKey(uid)))
+	resp, err := gb.r.Read(ctx, index...)
 	if err != nil {
 		return Owner{}, err
 	}
 	// A uid keeps its name, unless it is that of a template that is replaced.
 	// So a second read can have both the index and what it names, at one revision.
-	if kv := one(resp, actorID); kv != nil {
-		resp, err = gb.r.read(ctx, append(index, get(recordKey(idOfUser(kv.Value))))...)
-	} else if kv := one(resp, templateName); kv != nil {
-		resp, err = gb.r.read(ctx, append(index, get(templatePrefix+string(kv.Value)))...)
+	if row := kv.One(resp, actorID); row != nil {
+		resp, err = gb.r.Read(ctx, append(index, kv.Get(schema.RecordKey(idOfUser(row.Value))))...)
+	} else if row := kv.One(resp, templateName); row != nil {
+		resp, err = gb.r.Read(ctx, append(index, kv.Get(schema.TemplatePrefix+string(row.Value)))...)
 	}
 	if err != nil {
 		return Owner{}, err
 	}
 
-	isActor := one(resp, actorID) != nil
-	isTemplate := one(resp, templateName) != nil
+	isActor := kv.One(resp, actorID) != nil
+	isTemplate := kv.One(resp, templateName) != nil
 	var o Owner
 	switch {
 	case !isActor && !isTemplate:
-		o.Building = one(resp, building) != nil
-		o.Gone = one(resp, familyKnown) != nil && !o.Building
-		if string(one(resp, familyKnown).GetValue()) == rebuiltFamily {
-			o.Gone = one(resp, gone) != nil && !o.Building
+		o.Building = kv.One(resp, building) != nil
+		o.Gone = kv.One(resp, familyKnown) != nil && !o.Building
+		if string(kv.One(resp, familyKnown).GetValue()) == schema.RebuiltFamily {
+			o.Gone = kv.One(resp, gone) != nil && !o.Building
 		}
-	case len(resp.Responses) == len(index) || one(resp, named) == nil:
+	case len(resp.Responses) == len(index) || kv.One(resp, named) == nil:
 		err = fmt.Errorf("the registry's index has %s, but not what it names", uid)
 	case isActor:
 		o.Actor = new(actor.Record)
-		*o.Actor, err = decodeRecord(one(resp, named))
+		*o.Actor, err = decodeRecord(kv.One(resp, named))
 		o.Floor = floorOf(o.Actor.Fence)
 	default:
 		o.Template = new(actor.Template)
-		*o.Template, err = decodeTemplate(one(resp, named))
+		*o.Template, err = decodeTemplate(kv.One(resp, named))
 		if err == nil && o.Template.UID != uid { // The template was replaced between the two reads.
 			return gb.Owner(ctx, uid)
 		}
@@ -170,17 +173,17 @@ func (gb Garbage) GaveFence(ctx context.Context, id actor.PackID) (bool, error) 
 	if floorOf(id.Fence) == 0 {
 		return false, nil
 	}
-	resp, err := gb.r.read(ctx, get(familyKey(id.Owner)), get(floorKey))
+	resp, err := gb.r.Read(ctx, kv.Get(schema.FamilyKey(id.Owner)), kv.Get(schema.FloorKey))
 	if err != nil {
 		return false, err
 	}
-	return one(resp, 0) != nil && floorOf(id.Fence) == decodeFloor(one(resp, 1)), nil
+	return kv.One(resp, 0) != nil && floorOf(id.Fence) == decodeFloor(kv.One(resp, 1)), nil
 }
 
 // decodeFloor returns 0 if the registry has never been rebuilt.
-func decodeFloor(kv *mvccpb.KeyValue) actor.Fence {
-	if len(kv.GetValue()) != 8 {
+func decodeFloor(row *mvccpb.KeyValue) actor.Fence {
+	if len(row.GetValue()) != 8 {
 		return 0
 	}
-	return actor.Fence(binary.BigEndian.Uint64(kv.Value))
+	return actor.Fence(binary.BigEndian.Uint64(row.Value))
 }

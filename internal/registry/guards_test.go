@@ -16,7 +16,7 @@ func TestANodeWithNoLeaseTakesNoStep(t *testing.T) {
 	rec := activate(t, r, "a", ann)
 	later := ann
 	later.Boot = 0xff << 56
-	join(t, dial(t, r.pool.seeds...), later) // which ends the lease of the earlier boot
+	join(t, dial(t, r.Addrs()...), later) // which ends the lease of the earlier boot
 
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 // These bound what one guest can keep in the registry. Both are judgements.
@@ -44,7 +45,7 @@ func (ht HolderTimers) AddGuestTimers(ctx context.Context, activated actor.Recor
 	refusals := actor.TimerRefusals{}
 	var written []byte
 	err := ht.r.changeTimers(ctx, activated, sameIncarnation, func(set *timerSet) error {
-		if written != nil && bytes.Equal(written, encodeJSON(set.Timers)) { // An earlier copy was stored, so its refusals stand.
+		if written != nil && bytes.Equal(written, kv.EncodeJSON(set.Timers)) { // An earlier copy was stored, so its refusals stand.
 			return nil
 		}
 		clear(refusals)
@@ -56,7 +57,7 @@ func (ht HolderTimers) AddGuestTimers(ctx context.Context, activated actor.Recor
 				refusals[i] = err
 			}
 		}
-		written = encodeJSON(set.Timers)
+		written = kv.EncodeJSON(set.Timers)
 		return nil
 	})
 	if err == nil && len(refusals) > 0 {

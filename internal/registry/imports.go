@@ -10,6 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // maxImportedSeq is far above any real actor's seqs, and leaves room for all later ones, so that they never wrap around.
@@ -73,32 +75,33 @@ func (ts Templates) BeginImport(ctx context.Context, id actor.ID, by actor.Holde
 // FinishImport makes the actor and its template in one step.
 func (ts Templates) FinishImport(ctx context.Context, in Import) error {
 	t := in.Template
-	t.Name = formerName(t.Name, familyOf(t.UID))
+	t.Name = formerName(t.Name, schema.FamilyOf(t.UID))
 	t.Copy = true
-	ops := append(putTemplate(t), del(buildKey(t.UID)), put(replacedKey(t.UID), []byte(t.Name)))
+	ops := append(putTemplate(t), kv.Del(schema.BuildKey(t.UID)), kv.Put(schema.ReplacedKey(t.UID), []byte(t.Name)))
 	if len(in.Dropped) > 0 {
 		ops = append(ops, putGarbage(actor.Garbage{Owner: t.UID, Packs: in.Dropped}, 0))
 	}
-	reads := do(get(ownerKey(t.UID)), get(recordKey(in.ID)), get(buildKey(t.UID)), get(floorKey), get(retiredPrefix+t.Build))
-	resp, err := ts.r.read(ctx, reads...)
+	reads := kv.Do(kv.Get(schema.OwnerKey(t.UID)), kv.Get(schema.RecordKey(in.ID)), kv.Get(schema.BuildKey(t.UID)), kv.Get(schema.FloorKey),
+		kv.Get(schema.RetiredPrefix+t.Build))
+	resp, err := ts.r.Read(ctx, reads...)
 	for err == nil {
 		switch {
-		case one(resp, 0) != nil: // An earlier copy of the transaction succeeded.
+		case kv.One(resp, 0) != nil: // An earlier copy of the transaction succeeded.
 			return ts.r.AwaitRecorded(ctx, 0)
-		case one(resp, 1) != nil:
+		case kv.One(resp, 1) != nil:
 			return ts.refusePublication(ctx, t.UID, idTaken(in.ID))
-		case one(resp, 2) == nil:
+		case kv.One(resp, 2) == nil:
 			return actor.Errorf(actor.NotDelivered, "the import was given up, because its node lost touch with the registry: try again")
-		case one(resp, 4) != nil: // The collector sees no import, so it may have deleted that build.
+		case kv.One(resp, 4) != nil: // The collector sees no import, so it may have deleted that build.
 			return ts.refusePublication(ctx, t.UID, BuildMissing(t.Build))
 		}
 		var accounts Accounts
 		if accounts, err = ts.r.Tenants().Owning(ctx, in.ID); err != nil {
 			return err
 		}
-		rec, timers := in.record(decodeFloor(one(resp, 3)))
+		rec, timers := in.record(decodeFloor(kv.One(resp, 3)))
 		resp, err = ts.r.Actors().writeCreation(ctx, accounts, rec, actor.Labelling{Labels: in.Labels}, &pb.TxnRequest{
-			Compare: when(present(buildKey(t.UID)), absent(recordKey(in.ID)), absent(retiredPrefix+t.Build)),
+			Compare: kv.When(kv.Present(schema.BuildKey(t.UID)), kv.Absent(schema.RecordKey(in.ID)), kv.Absent(schema.RetiredPrefix+t.Build)),
 			Success: slices.Concat(ops, putActor(rec), timers),
 			Failure: reads,
 		})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func beginImport(t *testing.T, r *Registry) Import {
@@ -85,7 +86,7 @@ type hookedMember struct {
 
 func (m hookedMember) Txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	m.before(t)
-	return m.real.pool.txn(ctx, t)
+	return m.real.Pool().Txn(ctx, t)
 }
 
 func mayPut(t *pb.TxnRequest, key string) bool {
@@ -98,7 +99,7 @@ func TestABuildThatIsRetiredJustBeforeAnImportsStepRefusesIt(t *testing.T) {
 	r, ctx := start(t)
 	in := beginImport(t, r)
 	member := hookedMember{slowMember{real: r}, func(txn *pb.TxnRequest) {
-		if mayPut(txn, recordKey(in.ID)) {
+		if mayPut(txn, schema.RecordKey(in.ID)) {
 			check(r.SandboxBuilds().SetRetired(ctx, "old", true))
 		}
 	}}

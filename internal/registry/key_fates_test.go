@@ -11,6 +11,9 @@ import (
 	"strings"
 	"testing"
 	"unicode"
+
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A fate is what the catalog, a rebuild and a restore do with a kind of key.
@@ -26,34 +29,44 @@ const (
 
 var fates = map[fate][]string{
 	fleeting: {
-		catalogPrefix, backupPrefix, slowPaceKey, interimTurnKey, claimKey, generationKey, interimKey, markKey, skippedKey, troubleKey, writerKey,
-		nodePrefix, rejoinedPrefix, accuserPrefix, lastBeatPrefix, logLengthsPrefix, identityKey, filledStartsKey, storeListPrefix,
-		expectedPrefix, buildLogPrefix, coldCursorKey, upkeepPrefix, roomClaimsPrefix, scrubPrefix, checkPrefix, partPrefix,
+		schema.CatalogPrefix, schema.BackupPrefix, schema.SlowPaceKey, schema.InterimTurnKey, schema.ClaimKey, schema.GenerationKey,
+		schema.InterimKey, schema.MarkKey, schema.SkippedKey, schema.TroubleKey, schema.WriterKey,
+		schema.NodePrefix, schema.RejoinedPrefix, schema.AccuserPrefix, schema.LastBeatPrefix, schema.LogLengthsPrefix, schema.IdentityKey,
+		schema.FilledStartsKey, schema.StoreListPrefix,
+		schema.ExpectedPrefix, schema.BuildLogPrefix, schema.ColdCursorKey, schema.UpkeepPrefix, schema.RoomClaimsPrefix, schema.ScrubPrefix,
+		schema.CheckPrefix, schema.PartPrefix,
 	},
-	dropped: {clusterKey, floorKey, gonePrefix, storePrefix, logPrefix},
+	dropped: {schema.ClusterKey, schema.FloorKey, schema.GonePrefix, schema.StorePrefix, schema.LogPrefix},
 	originalOnly: {
-		usedStorePrefix, gapPrefix, aheadPrefix, coldPrefix, coldPlaceKey, movePrefix, coldClaimKey, admittedHomePrefix, waitingHomePrefix,
-		tokenPrefix, tenantTokenPrefix, restoreKey, coldBeatKey,
+		schema.UsedStorePrefix, schema.GapPrefix, schema.AheadPrefix, schema.ColdPrefix, schema.ColdPlaceKey, schema.MovePrefix,
+		schema.ColdClaimKey, schema.AdmittedHomePrefix, schema.WaitingHomePrefix,
+		schema.TokenPrefix, schema.TenantTokenPrefix, schema.RestoreKey, schema.ColdBeatKey,
 	},
-	reworked: {recordPrefix, familyPrefix, garbagePrefix, timersPrefix, workspacePrefix},
+	reworked: {schema.RecordPrefix, schema.FamilyPrefix, schema.GarbagePrefix, schema.TimersPrefix, schema.WorkspacePrefix},
 	carried: {
-		deletionPrefix, entryPrefix, lostPrefix, rebootedPrefix, forkedPrefix, precedencePrefix, crashOutputPrefix, exportPrefix,
-		duePrefix, lastTimerPrefix, fallbackTimersPrefix, clockKey, labelPrefix, labelledPrefix, loanPrefix, pinPrefix, holderPrefix,
-		rebasedPrefix, leftFamilyPrefix,
-		templatePrefix, buildPrefix, userPrefix, ownerPrefix, replacedPrefix, stepUsePrefix, sharingPrefix, copyPrefix, outlivedPrefix,
-		agreedPrefix, formatKey, joinedPrefix, startPrefix, lastStartPrefix, storesChangedKey, retiredPrefix, retiredChangedKey,
-		labellingPrefix, expiringPrefix, revokedPrefix, tokenTimeKey, revokedChangedKey, seriesPrefix, lifePrefix, olderLifePrefix,
-		toldKeyPrefix, attemptPrefix, secretPrefix, secretsChangedPrefix, eventPrefix, hookTroublePrefix,
-		tenantPrefix, tenantsChangedKey, counterPrefix, spentPrefix, spentTotalPrefix,
+		schema.DeletionPrefix, schema.EntryPrefix, schema.LostPrefix, schema.RebootedPrefix, schema.ForkedPrefix, schema.PrecedencePrefix,
+		schema.CrashOutputPrefix, schema.ExportPrefix,
+		schema.DuePrefix, schema.LastTimerPrefix, schema.FallbackTimersPrefix, schema.ClockKey, schema.LabelPrefix, schema.LabelledPrefix,
+		schema.LoanPrefix, schema.PinPrefix, schema.HolderPrefix,
+		schema.RebasedPrefix, schema.LeftFamilyPrefix,
+		schema.TemplatePrefix, schema.BuildPrefix, schema.UserPrefix, schema.OwnerPrefix, schema.ReplacedPrefix, schema.StepUsePrefix,
+		schema.SharingPrefix, schema.CopyPrefix, schema.OutlivedPrefix,
+		schema.AgreedPrefix, schema.FormatKey, schema.JoinedPrefix, schema.StartPrefix, schema.LastStartPrefix, schema.StoresChangedKey,
+		schema.RetiredPrefix, schema.RetiredChangedKey,
+		schema.LabellingPrefix, schema.ExpiringPrefix, schema.RevokedPrefix, schema.TokenTimeKey, schema.RevokedChangedKey, schema.SeriesPrefix,
+		schema.LifePrefix, schema.OlderLifePrefix,
+		schema.ToldKeyPrefix, schema.AttemptPrefix, schema.SecretPrefix, schema.SecretsChangedPrefix, schema.EventPrefix,
+		schema.HookTroublePrefix,
+		schema.TenantPrefix, schema.TenantsChangedKey, schema.CounterPrefix, schema.SpentPrefix, schema.SpentTotalPrefix,
 	},
 }
 
 func fateOf(key string) fate {
-	sample := Change{Key: key, Value: []byte(" {}")}
+	sample := kv.Change{Key: key, Value: []byte(" {}")}
 	op, err := (&rebuildRules{logs: newOldLogs()}).apply(sample)
 	restored, _ := Restoring(1, noon, noon)(sample)
 	switch kept := op.GetRequestPut(); {
-	case !lasting(key):
+	case !schema.Lasting(key):
 		return fleeting
 	case err == nil && kept == nil:
 		return dropped
@@ -73,7 +86,11 @@ func TestEachKindOfKeyHasTheFateOfItsRow(t *testing.T) {
 		}
 	}
 	table := strings.FieldsFunc(string(must(os.ReadFile("key_fates_test.go"))), func(r rune) bool { return !unicode.IsLetter(r) })
-	for _, file := range must(filepath.Glob("*.go")) {
+	var files []string
+	for _, dir := range []string{".", "schema", "storelist"} {
+		files = append(files, must(filepath.Glob(dir+"/*.go"))...)
+	}
+	for _, file := range files {
 		for _, declaration := range must(parser.ParseFile(token.NewFileSet(), file, nil, 0)).Decls {
 			constants, ok := declaration.(*ast.GenDecl)
 			if !ok || constants.Tok != token.CONST || strings.HasSuffix(file, "_test.go") {

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // expiryTimer names the runtime's timer that deletes an actor at its expiry.
@@ -25,42 +27,42 @@ type Labels struct{ r *Registry }
 // Labels returns the calls for labels.
 func (r *Registry) Labels() Labels { return Labels{r} }
 
-func labellingKey(id actor.ID) string { return labellingPrefix + string(id) }
+func labellingKey(id actor.ID) string { return schema.LabellingPrefix + string(id) }
 
 // labelledWith returns the prefix of the index's keys for one label.
 func labelledWith(key, value string) string {
 	sum := sha256.Sum256([]byte(key + "=" + value))
-	return labelledPrefix + string(sum[:12])
+	return schema.LabelledPrefix + string(sum[:12])
 }
 
-func decodeLabelling(kv *mvccpb.KeyValue) (actor.Labelling, error) {
-	if kv == nil {
+func decodeLabelling(row *mvccpb.KeyValue) (actor.Labelling, error) {
+	if row == nil {
 		return actor.Labelling{}, nil
 	}
-	return decodeJSON[actor.Labelling](kv)
+	return kv.DecodeJSON[actor.Labelling](row)
 }
 
 // relabel returns the writes that take an actor's labelling, and the indexes, from old to next.
 func relabel(id actor.ID, old, next actor.Labelling) (ops []*pb.RequestOp) {
 	for key, value := range old.Labels {
 		if kept, ok := next.Labels[key]; !ok || kept != value {
-			ops = append(ops, del(labelledWith(key, value)+string(id)))
+			ops = append(ops, kv.Del(labelledWith(key, value)+string(id)))
 		}
 	}
 	for key, value := range next.Labels {
-		ops = append(ops, put(labelledWith(key, value)+string(id), nil))
+		ops = append(ops, kv.Put(labelledWith(key, value)+string(id), nil))
 	}
 	if !next.Expires.IsZero() {
-		ops = append(ops, put(expiringPrefix+string(id), nil))
+		ops = append(ops, kv.Put(schema.ExpiringPrefix+string(id), nil))
 	} else if !old.Expires.IsZero() {
-		ops = append(ops, del(expiringPrefix+string(id)))
+		ops = append(ops, kv.Del(schema.ExpiringPrefix+string(id)))
 	}
 	return ops
 }
 
 // AnyExpiry reports whether any actor has an expiry, and so needs the service clock.
 func (ls Labels) AnyExpiry(ctx context.Context) (bool, error) {
-	kvs, _, err := ls.r.peek(ctx, prefixed(expiringPrefix), 1)
+	kvs, _, err := ls.r.Peek(ctx, schema.Prefixed(schema.ExpiringPrefix), 1)
 	return len(kvs) > 0, err
 }
 
@@ -81,7 +83,7 @@ func (ls Labels) firstLabels(ctx context.Context, rec actor.Record, l actor.Labe
 	if l.IsZero() {
 		return nil, nil
 	}
-	ops := append(relabel(rec.ID, actor.Labelling{}, l), put(labellingKey(rec.ID), encodeJSON(l)))
+	ops := append(relabel(rec.ID, actor.Labelling{}, l), kv.Put(labellingKey(rec.ID), kv.EncodeJSON(l)))
 	if l.Expires.IsZero() {
 		return ops, nil
 	}
@@ -98,25 +100,25 @@ func (ls Labels) Change(ctx context.Context, rec actor.Record, change func(*acto
 		return err
 	}
 	key := labellingKey(rec.ID)
-	reads := do(get(userKey(rec.UID)), get(key), get(timersKey(rec.UID)))
+	reads := kv.Do(kv.Get(schema.UserKey(rec.UID)), kv.Get(key), kv.Get(schema.TimersKey(rec.UID)))
 	for {
-		resp, err := ls.r.read(ctx, reads...)
+		resp, err := ls.r.Read(ctx, reads...)
 		if err != nil {
 			return err
 		}
-		if one(resp, 0) == nil {
+		if kv.One(resp, 0) == nil {
 			return noActor(rec.ID)
 		}
-		next, ops, err := ls.planChange(ctx, rec, one(resp, 1), one(resp, 2), change)
+		next, ops, err := ls.planChange(ctx, rec, kv.One(resp, 1), kv.One(resp, 2), change)
 		if err != nil || len(ops) == 0 {
 			return cmp.Or(err, ls.r.AwaitRecorded(ctx, 0))
 		}
 		// The key stays even when it is empty, so that no late copy can find it absent again.
-		resp, err = ls.r.writeForCall(ctx, deletionKey(rec.ID), &pb.TxnRequest{
-			Compare: when(
-				present(userKey(rec.UID)),
-				unchanged(key, one(resp, 1).GetModRevision()),
-				unchanged(timersKey(rec.UID), one(resp, 2).GetModRevision()),
+		resp, err = ls.r.writeForCall(ctx, schema.DeletionKey(rec.ID), &pb.TxnRequest{
+			Compare: kv.When(
+				kv.Present(schema.UserKey(rec.UID)),
+				kv.Unchanged(key, kv.One(resp, 1).GetModRevision()),
+				kv.Unchanged(schema.TimersKey(rec.UID), kv.One(resp, 2).GetModRevision()),
 			),
 			Success: append(ops, accounts.announce(actor.EventUpdated, rec, next)...),
 		})
@@ -131,9 +133,9 @@ func (ls Labels) Change(ctx context.Context, rec actor.Record, change func(*acto
 
 // CheckChange returns the error with which Change would be refused now, and changes nothing.
 func (ls Labels) CheckChange(ctx context.Context, rec actor.Record, change func(*actor.Labelling)) error {
-	resp, err := ls.r.read(ctx, get(labellingKey(rec.ID)), get(timersKey(rec.UID)))
+	resp, err := ls.r.Read(ctx, kv.Get(labellingKey(rec.ID)), kv.Get(schema.TimersKey(rec.UID)))
 	if err == nil {
-		_, _, err = ls.planChange(ctx, rec, one(resp, 0), one(resp, 1), change)
+		_, _, err = ls.planChange(ctx, rec, kv.One(resp, 0), kv.One(resp, 1), change)
 	}
 	return err
 }
@@ -154,13 +156,13 @@ func (ls Labels) planChange(ctx context.Context, rec actor.Record, stored, store
 	}
 	// A rebuild that accepts a loss takes an expiry away, but leaves its timer.
 	isLeftOver := next.Expires.IsZero() && slices.ContainsFunc(timers.Timers, runtimeTimerNamed(expiryTimer))
-	if err := actor.CheckLabels(next.Labels); err != nil || bytes.Equal(encodeJSON(next), encodeJSON(old)) && !isLeftOver {
+	if err := actor.CheckLabels(next.Labels); err != nil || bytes.Equal(kv.EncodeJSON(next), kv.EncodeJSON(old)) && !isLeftOver {
 		return next, nil, err
 	}
 	if err := ls.r.CheckRoom(); err != nil && !old.Has(next.Labels) { // An expiry can be put off even in a full registry.
 		return next, nil, err
 	}
-	ops = append(relabel(rec.ID, old, next), put(labellingKey(rec.ID), encodeJSON(next)))
+	ops = append(relabel(rec.ID, old, next), kv.Put(labellingKey(rec.ID), kv.EncodeJSON(next)))
 	if next.Expires.Equal(old.Expires) && !isLeftOver {
 		return next, ops, nil
 	}
@@ -180,8 +182,8 @@ func (ls Labels) Of(ctx context.Context, recs ...actor.Record) (map[actor.ID]act
 		return nil, err
 	}
 	found := map[actor.ID]actor.Labelling{}
-	for _, kv := range kvs {
-		if found[actor.ID(kv.Key[len(labellingPrefix):])], err = decodeLabelling(kv); err != nil {
+	for _, row := range kvs {
+		if found[actor.ID(row.Key[len(schema.LabellingPrefix):])], err = decodeLabelling(row); err != nil {
 			return nil, err
 		}
 	}
@@ -193,36 +195,36 @@ func (ls Labels) Of(ctx context.Context, recs ...actor.Record) (map[actor.ID]act
 func (ls Labels) List(ctx context.Context, key, value, prefix string, after actor.ID,
 	limit int) (recs []actor.Record, next actor.ID, err error) {
 	index := labelledWith(key, value)
-	rest := prefixed(index + prefix)
-	rest.from = max(rest.from, rest.beyond(index+string(after)).from)
-	if rest.from >= rest.to {
+	rest := schema.Prefixed(index + prefix)
+	rest.From = max(rest.From, rest.Beyond(index+string(after)).From)
+	if rest.From >= rest.To {
 		return nil, "", nil
 	}
-	entries, more, err := ls.r.page(ctx, rest, limit)
+	entries, more, err := ls.r.Page(ctx, rest, limit)
 	if err != nil {
 		return nil, "", err
 	}
 	size := 0
-	for some := range slices.Chunk(entries, maxBatch) {
-		if size > pageBytes { // Large records make a short page.
+	for some := range slices.Chunk(entries, kv.MaxBatch) {
+		if size > kv.PageBytes { // Large records make a short page.
 			return recs, next, nil
 		}
 		var keys []string
 		for _, entry := range some {
 			next = actor.ID(entry.Key[len(index):])
-			keys = append(keys, recordKey(next))
+			keys = append(keys, schema.RecordKey(next))
 		}
 		kvs, err := ls.r.readKeys(ctx, keys)
 		if err != nil {
 			return nil, "", err
 		}
-		for _, kv := range kvs {
-			rec, err := decodeRecord(kv)
+		for _, row := range kvs {
+			rec, err := decodeRecord(row)
 			if err != nil {
 				return nil, "", err
 			}
 			recs = append(recs, rec)
-			size += len(kv.Value)
+			size += len(row.Value)
 		}
 	}
 	if !more {
@@ -234,14 +236,14 @@ func (ls Labels) List(ctx context.Context, key, value, prefix string, after acto
 // withFarewell adds to the transaction that deletes an actor: its labels go, its tenant loses it, and its webhooks are told why.
 func (r *Registry) withFarewell(ctx context.Context, txn *pb.TxnRequest, accounts Accounts, rec actor.Record, why actor.EventType) error {
 	key := labellingKey(rec.ID)
-	resp, err := r.read(ctx, get(key))
+	resp, err := r.Read(ctx, kv.Get(key))
 	if err != nil {
 		return err
 	}
-	l, err := decodeLabelling(one(resp, 0))
-	ops := append(relabel(rec.ID, l, actor.Labelling{}), del(key))
+	l, err := decodeLabelling(kv.One(resp, 0))
+	ops := append(relabel(rec.ID, l, actor.Labelling{}), kv.Del(key))
 	ops = slices.Concat(ops, accounts.Of(rec.ID).departure(rec), accounts.announce(why, rec, l))
-	txn.Compare = append(txn.Compare, unchanged(key, one(resp, 0).GetModRevision()))
-	txn.Success = append(txn.Success, folded(ops)...)
+	txn.Compare = append(txn.Compare, kv.Unchanged(key, kv.One(resp, 0).GetModRevision()))
+	txn.Success = append(txn.Success, kv.Folded(ops)...)
 	return err
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A token for one actor cannot name that actor's uid, since it may be made before the actor is. It names a life instead.
@@ -26,7 +28,7 @@ func (ts Tokens) LifeOf(ctx context.Context, id actor.ID) (string, error) {
 		if err := ts.r.CheckRoom(); err != nil {
 			return "", err
 		}
-		if _, err := ts.r.write(ctx, deletionKey(id), begin); err != nil {
+		if _, err := ts.r.Write(ctx, schema.DeletionKey(id), begin); err != nil {
 			return "", err
 		}
 	}
@@ -40,19 +42,19 @@ func (ts Tokens) LifeIfBegun(ctx context.Context, id actor.ID) (string, error) {
 
 // findLife returns an id's life. If it has none, it returns a new one, and the transaction that begins that.
 func (ts Tokens) findLife(ctx context.Context, id actor.ID) (life string, begin *pb.TxnRequest, _ error) {
-	key := lifeKey(id)
-	tombstone := deletionKey(id)
-	resp, err := ts.r.read(ctx, get(key), get(tombstone), get(olderLifeKey(id)), get(recordKey(id)))
+	key := schema.LifeKey(id)
+	tombstone := schema.DeletionKey(id)
+	resp, err := ts.r.Read(ctx, kv.Get(key), kv.Get(tombstone), kv.Get(schema.OlderLifeKey(id)), kv.Get(schema.RecordKey(id)))
 	if err != nil {
 		return "", nil, err
 	}
-	if begun := one(resp, 0); begun != nil {
+	if begun := kv.One(resp, 0); begun != nil {
 		return string(begun.Value), nil, nil
 	}
 	// A token or an actor from an older release may name its secrets with no life.
-	isOlder := one(resp, 2) != nil
-	if kv := one(resp, 3); kv != nil {
-		rec, err := decodeRecord(kv)
+	isOlder := kv.One(resp, 2) != nil
+	if row := kv.One(resp, 3); row != nil {
+		rec, err := decodeRecord(row)
 		if err != nil {
 			return "", nil, err
 		}
@@ -63,39 +65,42 @@ func (ts Tokens) findLife(ctx context.Context, id actor.ID) (life string, begin 
 		life = token.NewFirstLife()
 	}
 	// Without the tombstone, a late copy could bring back a life that has ended.
-	unborn := when(absent(key), unchanged(tombstone, one(resp, 1).GetModRevision()))
-	return life, &pb.TxnRequest{Compare: unborn, Success: do(put(key, []byte(life)))}, nil
+	unborn := kv.When(kv.Absent(key), kv.Unchanged(tombstone, kv.One(resp, 1).GetModRevision()))
+	return life, &pb.TxnRequest{Compare: unborn, Success: kv.Do(kv.Put(key, []byte(life)))}, nil
 }
 
 // lifeKeyOf returns the key that has g.Life as its value for as long as g holds.
 func lifeKeyOf(g token.Grant) string {
 	if g.Life == "" {
-		return olderLifeKey(actor.ID(g.Name))
+		return schema.OlderLifeKey(actor.ID(g.Name))
 	}
-	return lifeKey(actor.ID(g.Name))
+	return schema.LifeKey(actor.ID(g.Name))
 }
 
 // ActorOf returns the actor that a token for one actor is for, if that exists yet. The error is Unauthenticated once it has been deleted.
 func (ts Tokens) ActorOf(ctx context.Context, g token.Grant) (_ actor.UID, exists bool, _ error) {
 	id := actor.ID(g.Name)
-	resp, err := ts.r.read(ctx, get(lifeKeyOf(g)), get(recordKey(id)))
+	resp, err := ts.r.Read(ctx, kv.Get(lifeKeyOf(g)), kv.Get(schema.RecordKey(id)))
 	if err != nil {
 		return actor.UID{}, false, err
 	}
-	if life := one(resp, 0); life == nil || string(life.Value) != g.Life {
+	if life := kv.One(resp, 0); life == nil || string(life.Value) != g.Life {
 		return actor.UID{}, false, actor.Errorf(actor.Unauthenticated, "the token has ended, since actor %q has been deleted", id)
 	}
-	if one(resp, 1) == nil {
+	if kv.One(resp, 1) == nil {
 		return actor.UID{}, false, nil
 	}
-	rec, err := decodeRecord(one(resp, 1))
+	rec, err := decodeRecord(kv.One(resp, 1))
 	return rec.UID, true, err
 }
 
 // endLife returns the writes that end the tokens for one actor, and keep a snapshot of its name from the tokens of the next.
 func endLife(id actor.ID) []*pb.RequestOp {
-	outlive := &pb.TxnRequest{Compare: when(present(templatePrefix + string(id))), Success: do(put(outlivedKey(string(id)), nil))}
-	return do(del(lifeKey(id)), del(olderLifeKey(id)), nested(outlive))
+	outlive := &pb.TxnRequest{
+		Compare: kv.When(kv.Present(schema.TemplatePrefix + string(id))),
+		Success: kv.Do(kv.Put(schema.OutlivedKey(string(id)), nil)),
+	}
+	return kv.Do(kv.Del(schema.LifeKey(id)), kv.Del(schema.OlderLifeKey(id)), kv.Nested(outlive))
 }
 
 type contextToken struct{}
@@ -134,12 +139,12 @@ func (r *Registry) checkSnapshot(ctx context.Context, t actor.Template) error {
 	if err != nil {
 		return err
 	}
-	resp, err := r.read(ctx, get(outlivedKey(t.Name)))
+	resp, err := r.Read(ctx, kv.Get(schema.OutlivedKey(t.Name)))
 	if err != nil {
 		return err
 	}
 	ofAnEarlierActor := string(t.Of) == g.Name && t.Origin.Source != uid // An older release left no mark at a deletion.
-	if one(resp, 0) != nil || ofAnEarlierActor {
+	if kv.One(resp, 0) != nil || ofAnEarlierActor {
 		return actor.Errorf(actor.Forbidden, "snapshot %q belongs to an earlier actor of that id: use an admin's token, or a prefix's", t.Name)
 	}
 	return nil
@@ -166,11 +171,14 @@ func (ts Tokens) NoteOlderTokens(ctx context.Context) error {
 			after = t.Grant.ID()
 			if id := actor.ID(t.Grant.Name); t.Grant.Scope == token.ScopeActor && t.Grant.Life == "" && !ids[id] {
 				ids[id] = true
-				ops = append(ops, put(olderLifeKey(id), nil))
+				ops = append(ops, kv.Put(schema.OlderLifeKey(id), nil))
 			}
 		}
 		// Once another node has finished, it may have deleted some of these actors.
-		if _, err := ts.r.txn(ctx, &pb.TxnRequest{Compare: when(absent(agreedPrefix + olderTokensNoted)), Success: folded(ops)}); err != nil {
+		if _, err := ts.r.Txn(ctx, &pb.TxnRequest{
+			Compare: kv.When(kv.Absent(schema.AgreedPrefix + olderTokensNoted)),
+			Success: kv.Folded(ops),
+		}); err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,7 @@ func (r *Registry) HostKeeperIn(folder string) {
 func (r *Registry) LogPlaces(stores []actor.StoreServer) nodelog.Cluster {
 	own, lone := r.startFolderKeeper()
 	cluster := nodelog.Cluster{Keepers: append(nodelog.KeepersOf(stores), own...), Lone: lone, Nodes: r.Nodes().Count()}
-	members := r.pool.listed.Load().GetMembers()
+	members := r.Pool().Listed()
 	for _, m := range members {
 		cluster.Anchors = append(cluster.Anchors, nodelog.Place{
 			Name: nodelog.AnchorName(m.Name, len(members)),
@@ -43,16 +43,16 @@ func (r *Registry) startFolderKeeper() (_ []nodelog.Place, lone bool) {
 	k := &r.folderKeeper
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.folder == "" || k.places != nil || r.life.Err() != nil {
+	if k.folder == "" || k.places != nil || r.Life().Err() != nil {
 		return k.places, k.folder != ""
 	}
-	place, stop, err := nodelog.HostInFolder(k.folder, r.pool.keys.TLS(), r.log)
+	place, stop, err := nodelog.HostInFolder(k.folder, r.Pool().TLS(), r.Logger())
 	if err != nil {
-		r.log.Warn("cannot start the keeper of the node's logs", "error", err)
+		r.Logger().Warn("cannot start the keeper of the node's logs", "error", err)
 		return nil, true
 	}
-	r.wg.Go(func() {
-		<-r.life.Done()
+	r.Go(func() {
+		<-r.Life().Done()
 		stop()
 	})
 	k.places = []nodelog.Place{place}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // Lost returns every range of requests that rollbacks had undone, as of rec.
@@ -36,29 +38,29 @@ func (as Actors) WithLostPages(ctx context.Context, rec actor.Record) (actor.Rec
 }
 
 func (as Actors) lostPages(ctx context.Context, rec actor.Record) ([]actor.LostPage, error) {
-	resp, err := as.r.read(ctx, getSpan(span{lostKey(rec.UID, 0), lostKey(rec.UID, rec.LostPages)}))
+	resp, err := as.r.Read(ctx, kv.GetSpan(schema.Span{From: schema.LostKey(rec.UID, 0), To: schema.LostKey(rec.UID, rec.LostPages)}))
 	if err != nil {
 		return nil, err
 	}
-	if uint64(len(all(resp, 0))) != rec.LostPages { // The pages are deleted only with the actor.
+	if uint64(len(kv.All(resp, 0))) != rec.LostPages { // The pages are deleted only with the actor.
 		return nil, noActor(rec.ID)
 	}
-	return decodeAll(all(resp, 0), decodeLost)
+	return kv.DecodeAll(kv.All(resp, 0), decodeLost)
 }
 
 // earlierLostPages returns the keys of the pages that an actor has before a step.
-func earlierLostPages(s ownership.Step) span {
+func earlierLostPages(s ownership.Step) schema.Span {
 	count := s.Record.LostPages
 	if s.LostPage != nil {
 		count--
 	}
-	return span{lostKey(s.Record.UID, 0), lostKey(s.Record.UID, count)}
+	return schema.Span{From: schema.LostKey(s.Record.UID, 0), To: schema.LostKey(s.Record.UID, count)}
 }
 
 // rewindLostPages returns the writes that a rewind makes to its earlier pages. They lose the requests that it brings back, and those that
 // are listed again later. They lose all that are undone in part, since the step has the whole of that list.
 func rewindLostPages(kvs []*mvccpb.KeyValue, s ownership.Step) (ops []*pb.RequestOp, _ error) {
-	pages, err := decodeAll(kvs, decodeLost)
+	pages, err := kv.DecodeAll(kvs, decodeLost)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +75,7 @@ func rewindLostPages(kvs []*mvccpb.KeyValue, s ownership.Step) (ops []*pb.Reques
 		rest := actor.Without(actor.Disjoint(page.Lost), elsewhere)
 		elsewhere = append(elsewhere, rest...)
 		if len(page.InPart) > 0 || !slices.Equal(rest, page.Lost) {
-			ops = append(ops, put(string(kvs[i].Key), encodeLost(actor.LostPage{Lost: rest})))
+			ops = append(ops, kv.Put(string(kvs[i].Key), encodeLost(actor.LostPage{Lost: rest})))
 		}
 	}
 	return ops, nil

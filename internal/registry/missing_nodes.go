@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // missedFor is how long a node is reported, from when it was first missed, unless it is dismissed.
@@ -27,27 +29,27 @@ func expectation(n actor.Node) []*pb.RequestOp {
 	case n.Stopping:
 		return nil
 	case n.Draining:
-		return do(del(expectedPrefix + n.Node))
+		return kv.Do(kv.Del(schema.ExpectedPrefix + n.Node))
 	}
-	return do(put(expectedPrefix+n.Node, encodeJSON(expectedNode{Addr: n.Addr})))
+	return kv.Do(kv.Put(schema.ExpectedPrefix+n.Node, kv.EncodeJSON(expectedNode{Addr: n.Addr})))
 }
 
 // noteStopped returns the write that tells the orderly stop of n from a death.
 func noteStopped(n actor.Node) *pb.RequestOp {
-	key := expectedPrefix + n.Node
-	return nested(&pb.TxnRequest{
-		Compare: when(present(key), present(nodeKey(n.Holder))),
-		Success: do(put(key, encodeJSON(expectedNode{Addr: n.Addr, Stopped: true}))),
+	key := schema.ExpectedPrefix + n.Node
+	return kv.Nested(&pb.TxnRequest{
+		Compare: kv.When(kv.Present(key), kv.Present(schema.NodeKey(n.Holder))),
+		Success: kv.Do(kv.Put(key, kv.EncodeJSON(expectedNode{Addr: n.Addr, Stopped: true}))),
 	})
 }
 
 // Missing returns the nodes that have no lease, though nobody has drained them. Their state is "down" or "stopped".
 func (ns Nodes) Missing(ctx context.Context) ([]actor.Member, error) {
-	resp, err := ns.r.read(ctx, getSpan(prefixed(nodePrefix)), getSpan(prefixed(expectedPrefix)))
+	resp, err := ns.r.Read(ctx, kv.GetSpan(schema.Prefixed(schema.NodePrefix)), kv.GetSpan(schema.Prefixed(schema.ExpectedPrefix)))
 	if err != nil {
 		return nil, err
 	}
-	live, err := decodeAll(all(resp, 0), decodeJSON[actor.Node])
+	live, err := kv.DecodeAll(kv.All(resp, 0), kv.DecodeJSON[actor.Node])
 	if err != nil {
 		return nil, err
 	}
@@ -56,20 +58,20 @@ func (ns Nodes) Missing(ctx context.Context) ([]actor.Member, error) {
 		hasLease[n.Node] = true
 	}
 	missing := []actor.Member{}
-	for _, kv := range all(resp, 1) {
-		key := string(kv.Key)
-		name := key[len(expectedPrefix):]
+	for _, row := range kv.All(resp, 1) {
+		key := string(row.Key)
+		name := key[len(schema.ExpectedPrefix):]
 		if hasLease[name] {
 			continue
 		}
-		n, err := decodeJSON[expectedNode](kv)
+		n, err := kv.DecodeJSON[expectedNode](row)
 		if err != nil {
 			return nil, err
 		}
 		if n.Missed.IsZero() {
 			n.Missed = time.Now()
 			// If this fails, the next caller notes the time.
-			_, _ = ns.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, kv.ModRevision)), Success: do(put(key, encodeJSON(n)))})
+			_, _ = ns.r.Txn(ctx, &pb.TxnRequest{Compare: kv.When(kv.Unchanged(key, row.ModRevision)), Success: kv.Do(kv.Put(key, kv.EncodeJSON(n)))})
 		}
 		if time.Since(n.Missed) < missedFor {
 			missing = append(missing, n.describe(name))
@@ -80,8 +82,8 @@ func (ns Nodes) Missing(ctx context.Context) ([]actor.Member, error) {
 
 // Dismiss has a missing node count as such no longer. It is expected again once it joins.
 func (ns Nodes) Dismiss(ctx context.Context, name string) error {
-	key := expectedPrefix + name
-	resp, err := ns.r.read(ctx, get(key))
+	key := schema.ExpectedPrefix + name
+	resp, err := ns.r.Read(ctx, kv.Get(key))
 	if err != nil {
 		return err
 	}
@@ -90,7 +92,10 @@ func (ns Nodes) Dismiss(ctx context.Context, name string) error {
 		return cmp.Or(err, error(back))
 	}
 	// A node that takes a lease writes its key again.
-	resp, err = ns.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).GetModRevision())), Success: do(del(key))})
+	resp, err = ns.r.Txn(ctx, &pb.TxnRequest{
+		Compare: kv.When(kv.Unchanged(key, kv.One(resp, 0).GetModRevision())),
+		Success: kv.Do(kv.Del(key)),
+	})
 	if err == nil && !resp.Succeeded {
 		return back
 	}
@@ -99,18 +104,18 @@ func (ns Nodes) Dismiss(ctx context.Context, name string) error {
 
 // ExpectOnly has no node count as missing but those with the given names. Any other is expected again once it joins.
 func (ns Nodes) ExpectOnly(ctx context.Context, names []string) error {
-	resp, err := ns.r.read(ctx, getSpan(prefixed(expectedPrefix)))
+	resp, err := ns.r.Read(ctx, kv.GetSpan(schema.Prefixed(schema.ExpectedPrefix)))
 	if err != nil {
 		return err
 	}
 	var forget []*pb.RequestOp
-	for _, kv := range all(resp, 0) {
-		if key := string(kv.Key); !slices.Contains(names, key[len(expectedPrefix):]) {
-			forget = append(forget, del(key))
+	for _, row := range kv.All(resp, 0) {
+		if key := string(row.Key); !slices.Contains(names, key[len(schema.ExpectedPrefix):]) {
+			forget = append(forget, kv.Del(key))
 		}
 	}
 	if len(forget) > 0 {
-		_, err = ns.r.txn(ctx, &pb.TxnRequest{Success: forget})
+		_, err = ns.r.Txn(ctx, &pb.TxnRequest{Success: forget})
 	}
 	return err
 }

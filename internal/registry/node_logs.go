@@ -15,6 +15,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // ErrLogChanged means that a node's log key is no longer as it was read.
@@ -59,12 +61,12 @@ type LogKey struct {
 	revision int64
 }
 
-func (k LogKey) unchanged() *pb.Compare { return unchanged(logKey(k.Holder), k.revision) }
+func (k LogKey) unchanged() *pb.Compare { return kv.Unchanged(schema.LogKey(k.Holder), k.revision) }
 
-func decodeLogKey(h actor.Holder, kv *mvccpb.KeyValue) (key LogKey, err error) {
-	key = LogKey{Holder: h, revision: kv.GetModRevision()}
-	if len(kv.GetValue()) > 0 {
-		key.Log, err = decodeJSON[*nodelog.Log](kv)
+func decodeLogKey(h actor.Holder, row *mvccpb.KeyValue) (key LogKey, err error) {
+	key = LogKey{Holder: h, revision: row.GetModRevision()}
+	if len(row.GetValue()) > 0 {
+		key.Log, err = kv.DecodeJSON[*nodelog.Log](row)
 	}
 	return key, err
 }
@@ -72,24 +74,24 @@ func decodeLogKey(h actor.Holder, kv *mvccpb.KeyValue) (key LogKey, err error) {
 // Own returns a node's own log key, for Name. It makes an empty one if there is none, since a write that
 // was conditional on the key's absence could come again, late, and name a log that has been freed.
 func (l NodeLogs) Own(ctx context.Context, h actor.Holder) (LogKey, error) {
-	resp, err := l.r.txn(ctx, setIfAbsent(logKey(h), ""))
+	resp, err := l.r.Txn(ctx, kv.SetIfAbsent(schema.LogKey(h), ""))
 	if err != nil {
 		return LogKey{}, err
 	}
-	return decodeLogKey(h, one(resp, len(resp.Responses)-1))
+	return decodeLogKey(h, kv.One(resp, len(resp.Responses)-1))
 }
 
 // Name puts a log in a key, or deletes the key if log is nil. The error is ErrLogChanged if somebody else has changed the key.
 func (l NodeLogs) Name(ctx context.Context, key LogKey, log *nodelog.Log) error {
-	name := logKey(key.Holder)
-	ops := do(del(name), del(logLengthsKey(key.Holder)))
+	name := schema.LogKey(key.Holder)
+	ops := kv.Do(kv.Del(name), kv.Del(schema.LogLengthsKey(key.Holder)))
 	var value []byte
 	if log != nil {
-		value = encodeJSON(withoutAddresses(*log))
-		ops = do(put(name, value))
+		value = kv.EncodeJSON(withoutAddresses(*log))
+		ops = kv.Do(kv.Put(name, value))
 	}
-	resp, err := l.r.txn(ctx, &pb.TxnRequest{Compare: when(key.unchanged()), Success: ops, Failure: do(get(name))})
-	if err == nil && !resp.Succeeded && !bytes.Equal(one(resp, 0).GetValue(), value) {
+	resp, err := l.r.Txn(ctx, &pb.TxnRequest{Compare: kv.When(key.unchanged()), Success: ops, Failure: kv.Do(kv.Get(name))})
+	if err == nil && !resp.Succeeded && !bytes.Equal(kv.One(resp, 0).GetValue(), value) {
 		return ErrLogChanged
 	}
 	return err
@@ -110,23 +112,23 @@ func withoutAddresses(log nodelog.Log) nodelog.Log {
 
 // Leaseless returns the nodes that have a log key and no lease.
 func (l NodeLogs) Leaseless(ctx context.Context) ([]actor.Holder, error) {
-	reads := do(getSpan(prefixed(logPrefix)), getSpan(prefixed(nodePrefix)))
+	reads := kv.Do(kv.GetSpan(schema.Prefixed(schema.LogPrefix)), kv.GetSpan(schema.Prefixed(schema.NodePrefix)))
 	for _, read := range reads {
 		read.GetRequestRange().KeysOnly = true
 	}
-	resp, err := l.r.read(ctx, reads...)
+	resp, err := l.r.Read(ctx, reads...)
 	if err != nil {
 		return nil, err
 	}
 	hasLease := map[string]bool{}
-	for _, kv := range all(resp, 1) {
-		hasLease[string(kv.Key)] = true
+	for _, row := range kv.All(resp, 1) {
+		hasLease[string(row.Key)] = true
 	}
 	var holders []actor.Holder
-	for _, kv := range all(resp, 0) {
-		name, boot, _ := bytes.Cut(kv.Key[len(logPrefix+nodePrefix):], []byte{0})
+	for _, row := range kv.All(resp, 0) {
+		name, boot, _ := bytes.Cut(row.Key[len(schema.LogPrefix+schema.NodePrefix):], []byte{0})
 		h := actor.Holder{Node: string(name), Boot: binary.BigEndian.Uint64(boot)}
-		if !hasLease[nodeKey(h)] {
+		if !hasLease[schema.NodeKey(h)] {
 			holders = append(holders, h)
 		}
 	}
@@ -135,12 +137,12 @@ func (l NodeLogs) Leaseless(ctx context.Context) ([]actor.Holder, error) {
 
 // InUse reports whether the registry names a log. If it does not, InUse waits until the catalog does not either.
 func (l NodeLogs) InUse(ctx context.Context, node, id string) (bool, error) {
-	stayedInTouch := l.r.watchTouch()
-	resp, err := l.r.read(ctx, getSpan(prefixed(logPrefix+bootsOf(node).from)))
+	stayedInTouch := l.r.WatchTouch()
+	resp, err := l.r.Read(ctx, kv.GetSpan(schema.Prefixed(schema.LogPrefix+schema.BootsOf(node).From)))
 	if err != nil {
 		return true, err
 	}
-	if slices.ContainsFunc(all(resp, 0), func(kv *mvccpb.KeyValue) bool { return bytes.Contains(kv.Value, []byte(id)) }) {
+	if slices.ContainsFunc(kv.All(resp, 0), func(row *mvccpb.KeyValue) bool { return bytes.Contains(row.Value, []byte(id)) }) {
 		return true, nil
 	}
 	if err := l.r.AwaitCatalog(ctx, resp.Header.Revision, false); err != nil {
@@ -150,25 +152,13 @@ func (l NodeLogs) InUse(ctx context.Context, node, id string) (bool, error) {
 	return err != nil, err
 }
 
-// watchTouch returns a function that fails if the client has lost touch with the registry since the call.
-// The registry may then have been put back, so a mark that has passed a revision need not cover what was read at it.
-func (r *Registry) watchTouch() (stayedInTouch func() error) {
-	before, _, _ := r.pool.contact.state()
-	return func() error {
-		if losses, _, _ := r.pool.contact.state(); losses != before {
-			return errors.New("the registry has been out of touch")
-		}
-		return nil
-	}
-}
-
 // logLengths is what a heartbeat says of a node's log. It outlives the lease, so that a seal can tell a keeper whose disk is old.
 type logLengths struct {
 	Log     string
 	Lengths []nodelog.Length
 }
 
-// ownLengths returns the value of this node's logLengthsKey, or nil if it has no log.
+// ownLengths returns the value of this node's schema.LogLengthsKey, or nil if it has no log.
 func (l NodeLogs) ownLengths() []byte {
 	acknowledged := l.hooks().Acknowledged
 	if acknowledged == nil {
@@ -178,7 +168,7 @@ func (l NodeLogs) ownLengths() []byte {
 	if id == "" {
 		return nil
 	}
-	return encodeJSON(logLengths{Log: id, Lengths: lengths})
+	return kv.EncodeJSON(logLengths{Log: id, Lengths: lengths})
 }
 
 // EncodeLogEntry returns the bytes of an entry of a node's log.
@@ -200,8 +190,8 @@ func EncodeLogEntry(entry ownership.LogEntry) []byte {
 }
 
 func decodeLogEntry(h actor.Holder, encoded []byte) (entry ownership.LogEntry, err error) {
-	kv := &mvccpb.KeyValue{Key: []byte(logKey(h)), Value: encoded}
-	d := newDecoder(kv)
+	row := &mvccpb.KeyValue{Key: []byte(schema.LogKey(h)), Value: encoded}
+	d := newDecoder(row)
 	d.fill(entry.UID[:])
 	entry.Fence = actor.Fence(d.number())
 	entry.Nonce = actor.Nonce(d.number())
@@ -213,5 +203,20 @@ func decodeLogEntry(h actor.Holder, encoded []byte) (entry ownership.LogEntry, e
 	if d.more() {
 		entry.Order = d.order()
 	}
-	return entry, d.finish(kv)
+	return entry, d.finish(row)
+}
+
+// KeepsALog reports whether any node's log names a store server as one of its keepers.
+func (l NodeLogs) KeepsALog(ctx context.Context, server string) (bool, error) {
+	resp, err := l.r.Read(ctx, kv.GetSpan(schema.Prefixed(schema.LogPrefix)))
+	if err != nil {
+		return true, err
+	}
+	for _, row := range kv.All(resp, 0) {
+		key, err := decodeLogKey(actor.Holder{}, row)
+		if err != nil || key.Log != nil && slices.ContainsFunc(key.Log.Keepers, func(p nodelog.Place) bool { return p.Name == server }) {
+			return true, err
+		}
+	}
+	return false, nil
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -60,11 +62,11 @@ func (o *Onlooker) countBeats(ctx context.Context) {
 		if o.outlasted.Load() == counting {
 			continue
 		}
-		resp, err := o.r.read(ctx, getSpan(prefixed(heartbeat.Prefix+nodePrefix)))
+		resp, err := o.r.Read(ctx, kv.GetSpan(schema.Prefixed(heartbeat.Prefix+schema.NodePrefix)))
 		if err != nil {
 			continue
 		}
-		for _, beat := range all(resp, 0) {
+		for _, beat := range kv.All(resp, 0) {
 			if version, seen := first[string(beat.Key)]; !seen {
 				first[string(beat.Key)] = beat.Version
 			} else if beat.Version-version > beatsPerLease {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func asTenant(ctx context.Context, t actor.Tenant) context.Context {
@@ -88,7 +89,7 @@ func TestATenantEndsNoOtherOwnersSeries(t *testing.T) {
 	acme := newTenant(ctx, r, "acme", 0)
 	for _, other := range []string{actor.CallerOf("", "/"), actor.CallerOf("another", "token")} {
 		caller := actor.CallerOf(acme.ID, "")
-		for n := 0; bucketOf(actor.ID(caller)) != bucketOf(actor.ID(other)); n++ {
+		for n := 0; schema.BucketOf(actor.ID(caller)) != schema.BucketOf(actor.ID(other)); n++ {
 			caller = actor.CallerOf(acme.ID, strconv.Itoa(n))
 		}
 		series := actor.Series{Caller: caller, Name: must(r.Series().Current(ctx, caller))}
@@ -97,7 +98,7 @@ func TestATenantEndsNoOtherOwnersSeries(t *testing.T) {
 		equal(t, "the other's series", must(r.Series().Current(ctx, other)), actor.FirstSeries)
 	}
 	check(r.Tenants().Delete(ctx, "acme"))
-	equal(t, "a series that outlasts its tenant", must(r.anyName(ctx, prefixed(seriesPrefix))), "")
+	equal(t, "a series that outlasts its tenant", must(r.anyName(ctx, schema.Prefixed(schema.SeriesPrefix))), "")
 }
 
 func TestNotEvenAnAdminGivesAFullTenantATemplate(t *testing.T) {
@@ -115,7 +116,7 @@ func TestTheCacheOfTemplatesIsBoundedByTheirBytes(t *testing.T) {
 		uid := must(r.Templates().Begin(ctx, string(id), ann))
 		spec := actor.Spec{Command: make([]string, 1<<18)} // These take 4 MiB.
 		check(r.Templates().Commit(ctx, actor.Template{Name: string(id), UID: uid, Spec: spec}, nil))
-		must(r.Templates().Of(ctx, actor.Record{UID: newActorUID(uid), Template: string(id)}))
+		must(r.Templates().Of(ctx, actor.Record{UID: schema.NewActorUID(uid), Template: string(id)}))
 	}
 	if kept := r.templates.Len(); kept == 0 || kept > 16 {
 		t.Errorf("the cache has %d of %d templates", kept, count)

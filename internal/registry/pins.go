@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/varint"
 )
 
@@ -56,26 +58,26 @@ func (p pin) byOwner() iter.Seq2[actor.UID, []actor.PackID] {
 
 // puts returns the operations that store the pin, and a loan for each owner.
 func (p pin) puts() []*pb.RequestOp {
-	ops := do(put(pinKey(p.id), encodePacks(p.packs)))
+	ops := kv.Do(kv.Put(schema.PinKey(p.id), encodePacks(p.packs)))
 	for owner, packs := range p.byOwner() {
-		ops = append(ops, put(loanKey(owner, p.id), encodePacks(packs)))
+		ops = append(ops, kv.Put(schema.LoanKey(owner, p.id), encodePacks(packs)))
 	}
 	return ops
 }
 
-func decodePin(kv *mvccpb.KeyValue) (p pin, err error) {
+func decodePin(row *mvccpb.KeyValue) (p pin, err error) {
 	var fence [8]byte
 	var n [4]byte
-	name := &decoder{*varint.NewReader(kv.Key[len(pinPrefix):])}
+	name := &decoder{*varint.NewReader(row.Key[len(schema.PinPrefix):])}
 	name.fill(p.id.Owner[:])
 	name.fill(fence[:])
 	name.fill(n[:])
-	if err := name.finish(kv); err != nil {
+	if err := name.finish(row); err != nil {
 		return p, err
 	}
 	p.id.Fence = actor.Fence(binary.BigEndian.Uint64(fence[:]))
 	p.id.N = binary.BigEndian.Uint32(n[:])
-	p.packs, err = decodePacks(kv)
+	p.packs, err = decodePacks(row)
 	return p, err
 }
 
@@ -84,7 +86,7 @@ func holdPin(o actor.Origin, holder actor.UID) []*pb.RequestOp {
 	if o.Pin == (actor.PackID{}) {
 		return nil
 	}
-	return do(put(holderKey(o.Pin, holder), nil))
+	return kv.Do(kv.Put(schema.HolderKey(o.Pin, holder), nil))
 }
 
 // releasePin undoes holdPin. The same transaction must leave Garbage that names the pin.
@@ -92,7 +94,7 @@ func releasePin(o actor.Origin, holder actor.UID) []*pb.RequestOp {
 	if o.Pin == (actor.PackID{}) {
 		return nil
 	}
-	return do(del(holderKey(o.Pin, holder)))
+	return kv.Do(kv.Del(schema.HolderKey(o.Pin, holder)))
 }
 
 // Unpin removes a pin unless it has a holder, and leaves Garbage for all its packs, which others may still need.
@@ -101,7 +103,7 @@ func releasePin(o actor.Origin, holder actor.UID) []*pb.RequestOp {
 func (gb Garbage) Unpin(ctx context.Context, id actor.PackID) error {
 	for {
 		// The transaction checks this too, but would read every holder to do so.
-		holders, _, err := gb.r.page(ctx, holdersOf(id), 1)
+		holders, _, err := gb.r.Page(ctx, schema.HoldersOf(id), 1)
 		if err != nil || len(holders) > 0 && len(holders[0].Value) == 0 {
 			return err
 		}
@@ -111,21 +113,24 @@ func (gb Garbage) Unpin(ctx context.Context, id actor.PackID) error {
 			}
 			continue
 		}
-		resp, err := gb.r.read(ctx, get(pinKey(id)))
-		if err != nil || one(resp, 0) == nil {
+		resp, err := gb.r.Read(ctx, kv.Get(schema.PinKey(id)))
+		if err != nil || kv.One(resp, 0) == nil {
 			return err
 		}
-		p, err := decodePin(one(resp, 0))
+		p, err := decodePin(kv.One(resp, 0))
 		if err != nil {
 			return err
 		}
-		revision := one(resp, 0).ModRevision
-		ops := do(del(pinKey(id)))
+		revision := kv.One(resp, 0).ModRevision
+		ops := kv.Do(kv.Del(schema.PinKey(id)))
 		for owner, packs := range p.byOwner() {
 			g := actor.Garbage{Owner: owner, Packs: packs, Lent: packs[len(packs)-1]}
-			ops = append(ops, del(loanKey(owner, id)), put(garbageKey(owner, revision)+packKey(id), encodeGarbage(g)))
+			ops = append(ops, kv.Del(schema.LoanKey(owner, id)), kv.Put(schema.GarbageKey(owner, revision)+schema.PackKey(id), encodeGarbage(g)))
 		}
-		resp, err = gb.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(pinKey(id), revision), empty(holdersOf(id))), Success: folded(ops)})
+		resp, err = gb.r.Txn(ctx, &pb.TxnRequest{
+			Compare: kv.When(kv.Unchanged(schema.PinKey(id), revision), kv.Empty(schema.HoldersOf(id))),
+			Success: kv.Folded(ops),
+		})
 		if err != nil || resp.Succeeded {
 			return err
 		}
@@ -137,11 +142,11 @@ func (gb Garbage) Pinned(ctx context.Context, o actor.Origin) ([]actor.PackID, e
 	if o.Pin == (actor.PackID{}) {
 		return nil, nil
 	}
-	resp, err := gb.r.read(ctx, get(pinKey(o.Pin)))
-	if err != nil || one(resp, 0) == nil {
+	resp, err := gb.r.Read(ctx, kv.Get(schema.PinKey(o.Pin)))
+	if err != nil || kv.One(resp, 0) == nil {
 		return nil, err
 	}
-	return decodePacks(one(resp, 0))
+	return decodePacks(kv.One(resp, 0))
 }
 
 // Unpinned returns those of owner's packs that, at one moment during the call, no pin kept.
@@ -152,8 +157,8 @@ func (gb Garbage) Unpinned(ctx context.Context, owner actor.UID, packs []actor.P
 		free[id] = true
 	}
 	spare := func(loans []*mvccpb.KeyValue) error {
-		for _, kv := range loans {
-			kept, err := decodePacks(kv)
+		for _, row := range loans {
+			kept, err := decodePacks(row)
 			if err != nil {
 				return err
 			}
@@ -167,7 +172,7 @@ func (gb Garbage) Unpinned(ctx context.Context, owner actor.UID, packs []actor.P
 		return nil, nil
 	}
 	// An owner may have a great many pins, and then the first few mostly keep all that is asked about.
-	loans, _, err := gb.r.page(ctx, loansOf(owner), firstLoans)
+	loans, _, err := gb.r.Page(ctx, schema.LoansOf(owner), firstLoans)
 	if err == nil {
 		err = spare(loans)
 	}
@@ -175,9 +180,9 @@ func (gb Garbage) Unpinned(ctx context.Context, owner actor.UID, packs []actor.P
 		return nil, err
 	}
 	// Only one read can prove a pack free. Between two pages, it could pass from a later pin to an earlier one.
-	resp, err := gb.r.run(ctx, getSpan(loansOf(owner)))
+	resp, err := gb.r.Run(ctx, kv.GetSpan(schema.LoansOf(owner)))
 	if err == nil {
-		err = spare(all(resp, 0))
+		err = spare(kv.All(resp, 0))
 	}
 	if err != nil {
 		return nil, err
@@ -187,6 +192,6 @@ func (gb Garbage) Unpinned(ctx context.Context, owner actor.UID, packs []actor.P
 
 // Deleting reports whether the collector has yet to finish with the last head of a deleted owner.
 func (gb Garbage) Deleting(ctx context.Context, owner actor.UID) (bool, error) {
-	resp, err := gb.r.read(ctx, get(deletedKey(owner)))
-	return err == nil && one(resp, 0) != nil, err
+	resp, err := gb.r.Read(ctx, kv.Get(schema.DeletedKey(owner)))
+	return err == nil && kv.One(resp, 0) != nil, err
 }

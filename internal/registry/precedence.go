@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -23,20 +25,23 @@ const (
 
 // withPrecedence has a transaction ask for precedence if it fails while stillWanted holds, and give that up if it succeeds.
 func withPrecedence(txn *pb.TxnRequest, uid actor.UID, stillWanted ...*pb.Compare) {
-	key := precedenceKey(uid)
-	txn.Success = append(txn.Success, del(key))
-	txn.Failure = append(txn.Failure, nested(&pb.TxnRequest{Compare: append(stillWanted, present(userKey(uid))), Success: do(put(key, nil))}))
+	key := schema.PrecedenceKey(uid)
+	txn.Success = append(txn.Success, kv.Del(key))
+	txn.Failure = append(txn.Failure, kv.Nested(&pb.TxnRequest{
+		Compare: append(stillWanted, kv.Present(schema.UserKey(uid))),
+		Success: kv.Do(kv.Put(key, nil)),
+	}))
 }
 
 // giveWay returns once the key of a precedence has changed. If that takes too long, it removes the key.
 func (r *Registry) giveWay(ctx context.Context, precedence *mvccpb.KeyValue) error {
 	key := string(precedence.Key)
 	for began := time.Now(); time.Since(began) < precedenceLasts && wait.Sleep(ctx, precedencePoll) == nil; {
-		resp, err := r.read(ctx, get(key))
-		if err != nil || one(resp, 0).GetModRevision() != precedence.ModRevision {
+		resp, err := r.Read(ctx, kv.Get(key))
+		if err != nil || kv.One(resp, 0).GetModRevision() != precedence.ModRevision {
 			return err
 		}
 	}
-	_, err := r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, precedence.ModRevision)), Success: do(del(key))})
+	_, err := r.Txn(ctx, &pb.TxnRequest{Compare: kv.When(kv.Unchanged(key, precedence.ModRevision)), Success: kv.Do(kv.Del(key))})
 	return err
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A delivery comes between each reading of the record and the write that is conditional on it, unless that delivery has to wait.
@@ -36,12 +38,12 @@ func TestABusyActorStarvesNoOtherWrite(t *testing.T) {
 	if _, err := g.r.Actors().deleteIf(g.ctx, g.rec.ID, nil, actor.EventDeleted, func(timerSet) error { return deliver() }); err != nil {
 		t.Errorf("a deletion: %v", err)
 	}
-	equal(t, "the keys of precedence that are left", len(first(g.r.page(g.ctx, prefixed(precedencePrefix), 1))), 0)
+	equal(t, "the keys of precedence that are left", len(first(g.r.Page(g.ctx, schema.Prefixed(schema.PrecedencePrefix), 1))), 0)
 }
 
 func TestAnActorOutlastsAWriterThatDiedWithPrecedence(t *testing.T) {
 	g := newTimerGuest(t)
-	must(g.r.run(g.ctx, put(precedenceKey(g.rec.UID), nil)))
+	must(g.r.Run(g.ctx, kv.Put(schema.PrecedenceKey(g.rec.UID), nil)))
 	g.answer("any", false)
 	equal(t, "the last seq", first(g.r.Actors().Get(g.ctx, g.rec.ID)).Seq, actor.Seq(1))
 }

@@ -10,17 +10,21 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
-// An actor's uid ends as that of its first template does, and its userKey lies among that template's users for life.
-// While it has another template, the value of that key begins with leftMark, and a rebasedKey keeps the other template.
+// An actor's uid ends as that of its first template does, and its schema.UserKey lies among that template's users for life.
+// While it has another template, the value of that key begins with leftMark, and a schema.RebasedKey keeps the other template.
 
 // leftMark sorts after the first byte of every id.
 const leftMark = "~"
 
 func idOfUser(value []byte) actor.ID { return actor.ID(bytes.TrimPrefix(value, []byte(leftMark))) }
 
-func hasLeftFamily(rec actor.Record) bool { return familyOf(rec.TemplateFamily()) != familyOf(rec.UID) }
+func hasLeftFamily(rec actor.Record) bool {
+	return schema.FamilyOf(rec.TemplateFamily()) != schema.FamilyOf(rec.UID)
+}
 
 // PlanRebase returns the template of a name, as the actor would get it. snapshot names the way back. The error may be a *CopyNeeded.
 func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name, snapshot string) (actor.Onto, error) {
@@ -47,7 +51,7 @@ func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name, snap
 // If the snapshot's own template has been deleted, the snapshot takes its place.
 func (ts Templates) ontoForRewind(ctx context.Context, rec actor.Record, snapshot actor.Template) (actor.Onto, error) {
 	then := actor.Record{UID: rec.UID, Template: snapshot.OfTemplate, TemplateUID: snapshot.OfTemplateUID}
-	if familyOf(then.TemplateFamily()) == familyOf(rec.TemplateFamily()) {
+	if schema.FamilyOf(then.TemplateFamily()) == schema.FamilyOf(rec.TemplateFamily()) {
 		return actor.Onto{}, nil
 	}
 	t, err := ts.read(ctx, then)
@@ -63,34 +67,36 @@ func (ts Templates) ontoForRewind(ctx context.Context, rec actor.Record, snapsho
 func (r *Registry) withRebase(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
 	rec, plan := s.Record, s.Rebase
 	snapshot := cmp.Or(plan.Snapshot, new(ownership.ForkPlan))
-	resp, err := r.read(ctx, get(ownerKey(rec.TemplateUID)), get(templatePrefix+snapshot.Snapshot), get(workspaceKey(rec.ID)))
+	resp, err := r.Read(ctx, kv.Get(schema.OwnerKey(rec.TemplateUID)), kv.Get(schema.TemplatePrefix+snapshot.Snapshot),
+		kv.Get(schema.WorkspaceKey(rec.ID)))
 	switch {
 	case err != nil:
 		return err
-	case one(resp, 0) == nil:
+	case kv.One(resp, 0) == nil:
 		return actor.Errorf(actor.Conflict, "the actor stays as it is, since template %q has been deleted meanwhile", rec.Template)
-	case one(resp, 1) != nil:
+	case kv.One(resp, 1) != nil:
 		return actor.Errorf(actor.Conflict, "the actor stays as it is, since the name of its snapshot, %q, is taken", snapshot.Snapshot)
 	}
-	txn.Compare = append(txn.Compare, present(ownerKey(rec.TemplateUID)), unchanged(workspaceKey(rec.ID), one(resp, 2).GetModRevision()))
+	txn.Compare = append(txn.Compare, kv.Present(schema.OwnerKey(rec.TemplateUID)),
+		kv.Unchanged(schema.WorkspaceKey(rec.ID), kv.One(resp, 2).GetModRevision()))
 
 	user := []byte(rec.ID)
 	var ops []*pb.RequestOp
 	if hasLeftFamily(rec) {
-		ops = do(put(rebasedKey(rec), user))
+		ops = kv.Do(kv.Put(schema.RebasedKey(rec), user))
 		user = append([]byte(leftMark), user...)
 	}
-	ops = append(ops, put(userKey(rec.UID), user))
-	if rebasedKey(plan.Before) != rebasedKey(rec) {
-		ops = append(ops, del(rebasedKey(plan.Before)))
+	ops = append(ops, kv.Put(schema.UserKey(rec.UID), user))
+	if schema.RebasedKey(plan.Before) != schema.RebasedKey(rec) {
+		ops = append(ops, kv.Del(schema.RebasedKey(plan.Before)))
 	}
-	if kv := one(resp, 2); kv != nil {
-		w, err := decodeJSON[Workspace](kv)
+	if row := kv.One(resp, 2); row != nil {
+		w, err := kv.DecodeJSON[Workspace](row)
 		if err != nil {
 			return err
 		}
 		w.Template, w.TemplateUID = rec.Template, rec.TemplateUID
-		ops = append(ops, put(workspaceKey(rec.ID), encodeJSON(w)))
+		ops = append(ops, kv.Put(schema.WorkspaceKey(rec.ID), kv.EncodeJSON(w)))
 	}
 	if plan.Snapshot != nil {
 		snapshot := *plan.Snapshot
@@ -102,7 +108,7 @@ func (r *Registry) withRebase(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		txn.Compare = append(txn.Compare, made.Compare...)
 		ops = append(ops, made.Success...)
 	}
-	txn.Success = slices.Concat(folded(ops), txn.Success)
+	txn.Success = slices.Concat(kv.Folded(ops), txn.Success)
 	return nil
 }
 
@@ -112,34 +118,34 @@ func (ts Templates) unused(ctx context.Context, t actor.Template) ([]*pb.Compare
 	inUse := func(by []byte) error {
 		return actor.Errorf(actor.Conflict, "template %q is in use: delete its actors first, such as %q", t.Name, by)
 	}
-	if rebased, _, err := ts.r.page(ctx, rebasedOnto(t.UID), 1); err != nil {
+	if rebased, _, err := ts.r.Page(ctx, schema.RebasedOnto(t.UID), 1); err != nil {
 		return nil, nil, err
 	} else if len(rebased) > 0 {
 		return nil, nil, inUse(rebased[0].Value)
 	}
-	rest := usersOf(t.UID)
+	rest := schema.UsersOf(t.UID)
 	someLeft := false
 	for limit, more := 1, true; more; limit = 1000 {
-		users, hasMore, err := ts.r.page(ctx, rest, limit)
+		users, hasMore, err := ts.r.Page(ctx, rest, limit)
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, kv := range users {
-			if !bytes.HasPrefix(kv.Value, []byte(leftMark)) {
-				return nil, nil, inUse(kv.Value)
+		for _, row := range users {
+			if !bytes.HasPrefix(row.Value, []byte(leftMark)) {
+				return nil, nil, inUse(row.Value)
 			}
 			someLeft = true
-			rest = rest.beyond(string(kv.Key))
+			rest = rest.Beyond(string(row.Key))
 		}
 		more = hasMore
 	}
-	all := usersOf(t.UID)
+	all := schema.UsersOf(t.UID)
 	if !someLeft {
-		return when(empty(rebasedOnto(t.UID)), empty(all)), nil, nil
+		return kv.When(kv.Empty(schema.RebasedOnto(t.UID)), kv.Empty(all)), nil, nil
 	}
 	allLeft := &pb.Compare{
-		Key: []byte(all.from), RangeEnd: []byte(all.to),
+		Key: []byte(all.From), RangeEnd: []byte(all.To),
 		Target: pb.Compare_VALUE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_Value{Value: []byte(leftMark)},
 	}
-	return when(empty(rebasedOnto(t.UID)), allLeft), do(put(leftFamilyKey(t.UID), nil)), nil
+	return kv.When(kv.Empty(schema.RebasedOnto(t.UID)), allLeft), kv.Do(kv.Put(schema.LeftFamilyKey(t.UID), nil)), nil
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 )
 
 const (
@@ -38,7 +41,7 @@ type Source struct {
 	// Unused counts the generations just before it that were taken by rebuilds which did not finish, and so never served.
 	Unused uint64
 	// Each calls its function once with each lasting key that the registry had at one revision.
-	Each func(context.Context, func(Change) error) error
+	Each func(context.Context, func(kv.Change) error) error
 	// Locate, if set, is given the source's store servers. It returns what gives a server's entry its present address.
 	Locate func(recorded []actor.StoreServer) func(actor.StoreServer) actor.StoreServer
 	// Without has the names or addresses of store servers that are lost for good, with their keepers.
@@ -64,11 +67,8 @@ func ConnectToRebuild(ctx context.Context, addrs []string, keys *trust.Keys) (*R
 	return connect(ctx, addrs, keys, "", nil, nil)
 }
 
-// HalfRebuilt reports whether a rebuild had begun, and not finished, when this client connected.
-func (r *Registry) HalfRebuilt() bool { return strings.HasPrefix(r.identity, rebuilding) }
-
 // Rebuild replaces all of the registry's contents. Every actor counts a rollback to its head, and its counters jump
-// past any that it can have reached since. Other clients get ErrReplaced, and no new one can connect until it has finished.
+// past any that it can have reached since. Other clients get kv.ErrReplaced, and no new one can connect until it has finished.
 // If it is interrupted, it can be run again.
 //
 // Preconditions: no other call of this client's is in progress. Afterwards, the client must be closed.
@@ -82,9 +82,9 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 	}
 	var forget []*pb.RequestOp
 	for _, name := range oldStores {
-		forget = append(forget, del(storePrefix+name))
+		forget = append(forget, kv.Del(schema.StorePrefix+name))
 	}
-	if err := r.become(ctx, rebuilding+rand.Text(), folded(forget)...); err != nil {
+	if err := r.Become(ctx, schema.Rebuilding+rand.Text(), kv.Folded(forget)...); err != nil {
 		return Contents{}, err
 	}
 	if err := r.deleteAll(ctx); err != nil {
@@ -93,12 +93,13 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 
 	// The change of identity keeps a late copy of a deletion from the keys that are loaded next.
 	// The mark of zero has the members keep the history that Save needs.
-	err = r.become(ctx, rebuilding+rand.Text(),
-		put(clusterKey, []byte(from.Cluster)), put(generationKey, []byte(be64(from.Generation))), put(markKey, Mark{}.encode()))
+	err = r.Become(ctx, schema.Rebuilding+rand.Text(),
+		kv.Put(schema.ClusterKey, []byte(from.Cluster)), kv.Put(schema.GenerationKey,
+			[]byte(schema.BigEndian(from.Generation))), kv.Put(schema.MarkKey, kv.Mark{}.Encode()))
 	if err != nil {
 		return Contents{}, err
 	}
-	r.cluster = from.Cluster
+	r.SetIdentity(from.Cluster)
 	logs := newOldLogs()
 	contents, err := r.load(ctx, from, logs)
 	if err == nil && from.Close != nil {
@@ -115,63 +116,49 @@ func (r *Registry) Rebuild(ctx context.Context, from Source) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	mark := Mark{Reached: revision, Logged: revision}
-	return contents, r.become(ctx, rand.Text(), put(markKey, mark.encode()))
+	mark := kv.Mark{Reached: revision, Logged: revision}
+	return contents, r.Become(ctx, rand.Text(), kv.Put(schema.MarkKey, mark.Encode()))
 }
 
 // oldStores names the store servers of an old registry's list, which a rebuild removes. Those that have enrolled
 // since the registry was emptied or put back stay, because the source may not know them, or may have their former addresses.
 func (r *Registry) oldStores(ctx context.Context, cluster string) (names []string, _ error) {
-	if r.cluster != cluster || r.HalfRebuilt() {
+	if r.Identity() != cluster || r.HalfRebuilt() {
 		return nil, nil
 	}
-	resp, err := r.read(ctx, getSpan(prefixed(storePrefix)), get(claimKey))
+	resp, err := r.Read(ctx, kv.GetSpan(schema.Prefixed(schema.StorePrefix)), kv.Get(schema.ClaimKey))
 	if err != nil {
 		return nil, err
 	}
 	// No node makes a claim in an old registry, so its last claim is from before it was put back.
-	lastClaim := one(resp, 1)
-	for _, kv := range all(resp, 0) {
-		if lastClaim == nil || kv.ModRevision < lastClaim.ModRevision {
-			names = append(names, strings.TrimPrefix(string(kv.Key), storePrefix))
+	lastClaim := kv.One(resp, 1)
+	for _, row := range kv.All(resp, 0) {
+		if lastClaim == nil || row.ModRevision < lastClaim.ModRevision {
+			names = append(names, strings.TrimPrefix(string(row.Key), schema.StorePrefix))
 		}
 	}
 	return names, nil
 }
 
-// become changes the registry's identity and applies ops. Every transaction that was made for the last identity then fails.
-func (r *Registry) become(ctx context.Context, identity string, ops ...*pb.RequestOp) error {
-	resp, err := r.txnIfSame(ctx, nil, append(ops, put(identityKey, []byte(identity))))
-	if err != nil {
-		return err
-	}
-	if !resp.Succeeded && string(one(resp, 0).GetValue()) != identity {
-		return errors.New("another rebuild has taken over")
-	}
-	r.identity = identity
-	r.raisedIdentity.Store(nil)
-	return nil
-}
-
 // deleteAll deletes every key but the identity and the store servers. It goes by pages, so that no transaction is long.
 func (r *Registry) deleteAll(ctx context.Context) error {
-	stores := prefixed(storePrefix)
-	spans := []span{
-		{everyKey.from, identityKey},
-		{identityKey + "\x00", stores.from},
-		{stores.to, everyKey.to},
+	stores := schema.Prefixed(schema.StorePrefix)
+	spans := []schema.Span{
+		{From: schema.EveryKey.From, To: schema.IdentityKey},
+		{From: schema.IdentityKey + "\x00", To: stores.From},
+		{From: stores.To, To: schema.EveryKey.To},
 	}
 	for _, s := range spans {
 		for {
-			kvs, _, err := r.page(ctx, s, keysPerPage)
+			kvs, _, err := r.Page(ctx, s, kv.KeysPerPage)
 			if err != nil {
 				return err
 			}
 			if len(kvs) == 0 {
 				break
 			}
-			rest := s.beyond(string(kvs[len(kvs)-1].Key))
-			if _, err := r.run(ctx, delSpan(span{s.from, rest.from})); err != nil {
+			rest := s.Beyond(string(kvs[len(kvs)-1].Key))
+			if _, err := r.Run(ctx, kv.DelSpan(schema.Span{From: s.From, To: rest.From})); err != nil {
 				return err
 			}
 			s = rest
@@ -191,22 +178,22 @@ func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Content
 	rules.unused = from.Unused * GenerationSpan
 	writing, ctx := errgroup.WithContext(ctx)
 	writing.SetLimit(loadsAtOnce)
-	batch := do(put(floorKey, []byte(be64(rules.floor))))
+	batch := kv.Do(kv.Put(schema.FloorKey, []byte(schema.BigEndian(rules.floor))))
 	size := 0
 	flush := func() {
-		ops := folded(batch)
+		ops := kv.Folded(batch)
 		writing.Go(func() error {
-			_, err := r.run(ctx, ops...)
+			_, err := r.Run(ctx, ops...)
 			return err
 		})
 		batch = nil
 		size = 0
 	}
 	gone := map[string]bool{} // One transaction must not put a key twice.
-	err = from.Each(ctx, func(c Change) error {
+	err = from.Each(ctx, func(c kv.Change) error {
 		if key := goneKeyFor(c.Key); key != "" && !gone[key] {
 			gone[key] = true
-			batch = append(batch, put(key, nil))
+			batch = append(batch, kv.Put(key, nil))
 		}
 		op, err := rules.apply(c)
 		if err != nil || op == nil {
@@ -214,7 +201,7 @@ func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Content
 		}
 		batch = append(batch, op)
 		size += len(c.Value)
-		if len(batch) >= keysPerLoad || size >= maxBatchBytes {
+		if len(batch) >= keysPerLoad || size >= kv.MaxBatchBytes {
 			flush()
 		}
 		return ctx.Err()
@@ -234,16 +221,16 @@ func (r *Registry) load(ctx context.Context, from Source, logs oldLogs) (Content
 func listStores(recorded, enrolled []actor.StoreServer, from Source) (ops []*pb.RequestOp) {
 	locate := from.locator(recorded)
 	for _, s := range enrolled {
-		asListed := valueIs(storePrefix+s.Name, string(encodeJSON(s)))
+		asListed := kv.ValueIs(schema.StorePrefix+s.Name, string(kv.EncodeJSON(s)))
 		// A known server that has enrolled again may have lost its disk. An empty registry took it for a new one, and did not mark it.
 		if hasServer(recorded, s.Name) {
 			s.Filling = rand.Text()
 		}
-		ops = append(ops, nested(&pb.TxnRequest{Compare: when(asListed), Success: do(putStore(locate(s)))}))
+		ops = append(ops, kv.Nested(&pb.TxnRequest{Compare: kv.When(asListed), Success: kv.Do(storelist.PutServer(locate(s)))}))
 	}
 	for _, s := range recorded {
 		if !hasServer(enrolled, s.Name) {
-			ops = append(ops, nested(setIfAbsent(storePrefix+s.Name, string(encodeJSON(locate(s))))))
+			ops = append(ops, kv.Nested(kv.SetIfAbsent(schema.StorePrefix+s.Name, string(kv.EncodeJSON(locate(s))))))
 		}
 	}
 	return ops
@@ -261,12 +248,12 @@ func hasServer(servers []actor.StoreServer, name string) bool {
 	return slices.ContainsFunc(servers, func(s actor.StoreServer) bool { return s.Name == name })
 }
 
-// goneKeyFor returns the goneKey that a key calls for, if any. A loan or a note may be all that is left of a deleted owner,
+// goneKeyFor returns the schema.GoneKey that a key calls for, if any. A loan or a note may be all that is left of a deleted owner,
 // whose packs are still in the store.
 func goneKeyFor(key string) string {
-	for _, prefix := range []string{loanPrefix, garbagePrefix, gonePrefix} {
+	for _, prefix := range []string{schema.LoanPrefix, schema.GarbagePrefix, schema.GonePrefix} {
 		if rest, ok := strings.CutPrefix(key, prefix); ok && len(rest) >= len(actor.UID{}) {
-			return goneKey(actor.UID([]byte(rest)))
+			return schema.GoneKey(actor.UID([]byte(rest)))
 		}
 	}
 	return ""
@@ -294,71 +281,71 @@ func (p *rebuildRules) spares(timer string) bool {
 }
 
 // apply returns the write for one key, or nil if the key is dropped.
-func (p *rebuildRules) apply(c Change) (*pb.RequestOp, error) {
-	kv := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value}
+func (p *rebuildRules) apply(c kv.Change) (*pb.RequestOp, error) {
+	row := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value}
 	is := func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }
 	switch {
-	case c.Key == clusterKey, c.Key == floorKey, is(gonePrefix):
+	case c.Key == schema.ClusterKey, c.Key == schema.FloorKey, is(schema.GonePrefix):
 		return nil, nil // The rebuild writes these itself.
 
-	case is(familyPrefix):
+	case is(schema.FamilyPrefix):
 		// The catalog may have missed a family's last actors, so the lack of a record no longer proves that one was deleted.
-		return put(c.Key, []byte(rebuiltFamily)), nil
+		return kv.Put(c.Key, []byte(schema.RebuiltFamily)), nil
 
-	case is(recordPrefix):
-		rec, err := decodeRecord(kv)
+	case is(schema.RecordPrefix):
+		rec, err := decodeRecord(row)
 		p.Actors++
 		if rec.Held() {
 			p.logs.held[rec.Holder] = append(p.logs.held[rec.Holder], rec)
 		}
-		return put(c.Key, encodeRecord(p.record(rec), stamp{})), err
+		return kv.Put(c.Key, encodeRecord(p.record(rec), stamp{})), err
 
-	case is(logPrefix):
-		p.logs.keys[c.Key] = kv
+	case is(schema.LogPrefix):
+		p.logs.keys[c.Key] = row
 		return nil, nil
 
-	case is(templatePrefix):
+	case is(schema.TemplatePrefix):
 		p.Templates++
-	case p.whole && is(workspacePrefix):
+	case p.whole && is(schema.WorkspacePrefix):
 		// No client has connected since.
-	case !p.mayLackChanges && (is(expiringPrefix) || is(labellingPrefix)):
+	case !p.mayLackChanges && (is(schema.ExpiringPrefix) || is(schema.LabellingPrefix)):
 		// The service clock goes on from where it stood, so the outage puts each expiry off.
 
-	case is(timersPrefix):
-		set, err := decodeJSON[timerSet](kv)
+	case is(schema.TimersPrefix):
+		set, err := kv.DecodeJSON[timerSet](row)
 		for i, t := range set.Timers {
 			if t.Do == actor.DoDelete && p.spares(t.Name) {
 				set.Timers[i].Do = actor.DoPause
 			}
 		}
-		return put(c.Key, encodeJSON(set)), err
+		return kv.Put(c.Key, kv.EncodeJSON(set)), err
 
-	case is(workspacePrefix):
-		w, err := decodeJSON[Workspace](kv)
+	case is(schema.WorkspacePrefix):
+		w, err := kv.DecodeJSON[Workspace](row)
 		w.Spared = w.Spared || p.spares(timeoutTimer)
 		if p.spares(retentionTimer) {
 			w.Retention = 0
 		}
 		w.skipClients(p.now)
-		return put(c.Key, encodeJSON(w)), err
+		return kv.Put(c.Key, kv.EncodeJSON(w)), err
 
-	case is(expiringPrefix):
+	case is(schema.ExpiringPrefix):
 		return nil, nil
 
-	case is(labellingPrefix):
+	case is(schema.LabellingPrefix):
 		// The expiry's timer no longer deletes the actor, as above.
-		l, err := decodeLabelling(kv)
+		l, err := decodeLabelling(row)
 		l.Expires = time.Time{}
-		return put(c.Key, encodeJSON(l)), err
+		return kv.Put(c.Key, kv.EncodeJSON(l)), err
 
-	case is(garbagePrefix) && !strings.HasSuffix(c.Key, deletedSuffix):
+	case is(schema.GarbagePrefix) && !strings.HasSuffix(c.Key, schema.DeletedSuffix):
 		// A note's key has a revision in it. Revisions may start again, and a new note must not take an old one's key.
-		return put(c.Key+"r", c.Value), nil
+		return kv.Put(c.Key+"r", c.Value), nil
 
-	case is(storePrefix):
-		s, err := decodeJSON[actor.StoreServer](kv)
+	case is(schema.StorePrefix):
+		s, err := kv.DecodeJSON[actor.StoreServer](row)
 		p.stores = append(p.stores, s)
 		return nil, err
 	}
-	return put(c.Key, c.Value), nil
+	return kv.Put(c.Key, c.Value), nil
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // sealsAtOnce is how many logs a rebuild seals at a time. It is a judgement.
@@ -33,7 +35,7 @@ func (l NodeLogs) checkOld(ctx context.Context, from Source, forgotten []string)
 		return nil
 	}
 	rules := rebuildRules{logs: newOldLogs()}
-	err := from.Each(ctx, func(c Change) error {
+	err := from.Each(ctx, func(c kv.Change) error {
 		_, err := rules.apply(c)
 		return err
 	})
@@ -101,7 +103,7 @@ func (old oldLogs) each(ctx context.Context, fn func(context.Context, LogKey, []
 	work.SetLimit(sealsAtOnce)
 	for holder, held := range old.held {
 		work.Go(func() error {
-			key, err := decodeLogKey(holder, old.keys[logKey(holder)])
+			key, err := decodeLogKey(holder, old.keys[schema.LogKey(holder)])
 			if err != nil || key.Log == nil {
 				return err
 			}
@@ -115,7 +117,7 @@ func (old oldLogs) each(ctx context.Context, fn func(context.Context, LogKey, []
 func (l NodeLogs) keepIDs(ctx context.Context, held []actor.Record, entries map[actor.UID][]ownership.LogEntry) error {
 	for _, rec := range held {
 		for page := range slices.Chunk(ownership.CatchUp(rec, entries[rec.UID]).Add, entriesPerTxn) {
-			if _, err := l.r.run(ctx, putEntries(rec.UID, page)...); err != nil {
+			if _, err := l.r.Run(ctx, putEntries(rec.UID, page)...); err != nil {
 				return err
 			}
 		}

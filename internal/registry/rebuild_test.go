@@ -10,16 +10,18 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // sourceOf stands in for the store's catalog, with the keys that r has now.
 func sourceOf(ctx context.Context, r *Registry, generation uint64) Source {
-	var copied []Change
-	check(r.Catalog().LastingKeys(ctx, func(c Change) error {
+	var copied []kv.Change
+	check(r.Catalog().LastingKeys(ctx, func(c kv.Change) error {
 		copied = append(copied, c)
 		return nil
 	}))
-	each := func(_ context.Context, fn func(Change) error) error {
+	each := func(_ context.Context, fn func(kv.Change) error) error {
 		for _, c := range copied {
 			if err := fn(c); err != nil {
 				return err
@@ -63,7 +65,7 @@ func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 	unknown := first(r.Actors().Create(ctx, "later", "box"))
 
 	// The first rebuild is over a registry that is in use. The second must leap past the life that followed the first.
-	for i, addr := range []string{r.pool.seeds[0], startMember(t, t.TempDir()).Addr()} {
+	for i, addr := range []string{r.Addrs()[0], startMember(t, t.TempDir()).Addr()} {
 		for range 3 {
 			rec = first(r.Steps().Apply(ctx, ownership.Activate(first(r.Steps().Apply(ctx, ownership.Abandon(rec))), ann)))
 			rec = first(r.Steps().Apply(ctx, deliver(rec, 3)))
@@ -72,7 +74,7 @@ func TestARebuildReusesNothingAndShowsItsRollback(t *testing.T) {
 		source.Generation = uint64(2 + i)
 		equal(t, "the counts", must(dial(t, addr).Rebuild(ctx, source)), Contents{Actors: 201, Templates: 1})
 		_, _, err := early.Actors().Get(ctx, "a")
-		equal(t, "an earlier client's error", err, ErrReplaced)
+		equal(t, "an earlier client's error", err, kv.ErrReplaced)
 
 		r = dial(t, addr)
 		equal(t, "the cluster", r.Identity(), source.Cluster)
@@ -107,7 +109,7 @@ func TestARebuildKeepsOnlyTheStoreServersThatMayExist(t *testing.T) {
 	must(dial(t, empty).Rebuild(ctx, source))
 	equal(t, "the servers of an empty registry", must(dial(t, empty).Stores().List(ctx)), []actor.StoreServer{added, known})
 
-	old := r.pool.seeds[0]
+	old := r.Addrs()[0]
 	check(r.Stores().Put(ctx, retired))
 	must(r.Rebuild(ctx, source))
 	equal(t, "the servers of an old registry", must(dial(t, old).Stores().List(ctx)), []actor.StoreServer{known})
@@ -117,7 +119,7 @@ func TestNoClientConnectsToAHalfRebuiltRegistry(t *testing.T) {
 	r, ctx := start(t)
 	first(r.Actors().Create(ctx, "a", "box"))
 	source := sourceOf(ctx, r, 2)
-	addrs := r.pool.seeds
+	addrs := r.Addrs()
 	interrupted := source
 	interrupted.Save = func(context.Context) (int64, error) { return 0, errors.New("killed") }
 	if _, err := r.Rebuild(ctx, interrupted); err == nil {
@@ -138,10 +140,10 @@ func TestTheNotesOfTwoGenerationsNeverShareAKey(t *testing.T) {
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	first(r.Steps().Apply(ctx, ownership.Abandon(rec)))
-	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(deletedKey(rec.UID), encodeGarbage(actor.Garbage{Owner: rec.UID})))}))
+	must(r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.Put(schema.DeletedKey(rec.UID), encodeGarbage(actor.Garbage{Owner: rec.UID})))}))
 
 	r = rebuilt(ctx, t, r)
-	must(r.txn(ctx, &pb.TxnRequest{Success: do(putGarbage(actor.Garbage{Owner: rec.UID}, rec.Revision))}))
+	must(r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(putGarbage(actor.Garbage{Owner: rec.UID}, rec.Revision))}))
 	equal(t, "the notes", len(first(r.Garbage().Notes(ctx, 0, 1, "", 10))), 3)
 	equal(t, "whether the deletion's note is found by its key", must(r.Garbage().Deleting(ctx, rec.UID)), true)
 }
@@ -149,14 +151,14 @@ func TestTheNotesOfTwoGenerationsNeverShareAKey(t *testing.T) {
 // The log of a registry that is put back soon grows past what a client has seen of it, but its mark stands still.
 func TestAClientRefusesAMarkThatHasFallen(t *testing.T) {
 	r, ctx := start(t)
-	other := dial(t, r.pool.seeds[0])
+	other := dial(t, r.Addrs()[0])
 	must(r.Catalog().Begin(ctx))
-	check(r.Catalog().RaiseMark(ctx, Mark{Reached: 2}))
+	check(r.Catalog().RaiseMark(ctx, kv.Mark{Reached: 2}))
 	must(r.Catalog().State(ctx))
 
-	must(other.run(ctx, put(markKey, Mark{Reached: 1}.encode())))
+	must(other.Run(ctx, kv.Put(schema.MarkKey, kv.Mark{Reached: 1}.Encode())))
 	_, err := r.Catalog().ClaimNumber(ctx)
-	equal(t, "the error", err, ErrReplaced)
+	equal(t, "the error", err, kv.ErrReplaced)
 	equal(t, "the claims", must(other.Catalog().State(ctx)).Claims, uint64(0))
 }
 
@@ -174,11 +176,11 @@ func TestTheLargestDeletionFitsInAFullBatch(t *testing.T) {
 	}
 	rec.Holder = ann
 	rec.Origin.Pin = rootAt(rec.UID, 1, 0).Pack
-	batch := do(nested(must(r.Actors().deletionTxn(ctx, rec, nil, func(timerSet) error { return nil }))))
-	for len(batch) <= maxBatch { // A batch ends with a read of the mark.
-		batch = append(batch, get(markKey))
+	batch := kv.Do(kv.Nested(must(r.Actors().deletionTxn(ctx, rec, nil, func(timerSet) error { return nil }))))
+	for len(batch) <= kv.MaxBatch { // A batch ends with a read of the mark.
+		batch = append(batch, kv.Get(schema.MarkKey))
 	}
-	if resp, err := r.run(ctx, batch...); err != nil || !innerOf(resp).Succeeded {
+	if resp, err := r.Run(ctx, batch...); err != nil || !kv.InnerOf(resp).Succeeded {
 		t.Errorf("the batch has failed: %v", err)
 	}
 }

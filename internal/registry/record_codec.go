@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // firstCarriedTag begins the tags of the parts that a release which does not know them keeps, unread, whenever it rewrites a record.
@@ -28,9 +29,9 @@ func (RecordCodec) Encode(r actor.Record) []byte { return encodeRecord(r, stamp{
 
 // Decode is the reverse of Encode.
 func (RecordCodec) Decode(id actor.ID, stored []byte) (actor.Record, error) {
-	kv := &mvccpb.KeyValue{Key: []byte(recordKey(id)), Value: stored}
-	d := newDecoder(kv)
+	row := &mvccpb.KeyValue{Key: []byte(schema.RecordKey(id)), Value: stored}
+	d := newDecoder(row)
 	r := d.record()
 	r.ID = id
-	return r, d.finish(kv)
+	return r, d.finish(row)
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func TestStepsKeepThePartsThatALaterReleaseHasAdded(t *testing.T) {
@@ -13,10 +15,10 @@ func TestStepsKeepThePartsThatALaterReleaseHasAdded(t *testing.T) {
 	join(t, r, ann)
 	part := []byte("\xc8\x01\x02hi")
 	created := first(r.Actors().Create(ctx, "a", "box"))
-	must(r.run(ctx, put(recordKey("a"), append(encodeRecord(created, stamp{}), part...))))
-	stored := func() []byte { return one(must(r.read(ctx, get(recordKey("a")))), 0).Value }
+	must(r.Run(ctx, kv.Put(schema.RecordKey("a"), append(encodeRecord(created, stamp{}), part...))))
+	stored := func() []byte { return kv.One(must(r.Read(ctx, kv.Get(schema.RecordKey("a")))), 0).Value }
 
-	rec := must(decodeRecord(one(must(r.read(ctx, get(recordKey("a")))), 0)))
+	rec := must(decodeRecord(kv.One(must(r.Read(ctx, kv.Get(schema.RecordKey("a")))), 0)))
 	rec = first(r.Steps().Apply(ctx, ownership.Activate(rec, ann)))
 	rec = first(r.Steps().Apply(ctx, deliver(rec, 1)))
 	head := actor.Head{Epoch: rec.Epoch, Root: rootAt(rec.UID, rec.Fence, 0)}

@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/registry/server"
 )
 
@@ -108,7 +109,7 @@ func garbage(t *testing.T, r *Registry) (gs []actor.Garbage) {
 
 // expire does what the leader does when a lease runs out.
 func expire(t *testing.T, s *Session) {
-	must(s.r.txn(t.Context(), &pb.TxnRequest{Success: heartbeat.End(nodeKey(s.node.Holder))}))
+	must(s.r.Txn(t.Context(), &pb.TxnRequest{Success: heartbeat.End(schema.NodeKey(s.node.Holder))}))
 }
 
 func TestAnActorsLife(t *testing.T) {
@@ -145,7 +146,7 @@ func TestAnActorsLife(t *testing.T) {
 		{Owner: rec.UID, Orphans: actor.PackID{Owner: rec.UID, Fence: 1, N: 4}},
 		{Owner: rec.UID, Orphans: actor.PackID{Owner: rec.UID, Fence: 3}, Deleted: head.Root},
 	})
-	equal(t, "entries left", len(first(r.page(ctx, prefixed(entryPrefix), 1))), 0)
+	equal(t, "entries left", len(first(r.Page(ctx, schema.Prefixed(schema.EntryPrefix), 1))), 0)
 
 	_, err = r.Actors().Delete(ctx, "a")
 	equal(t, "deleting again", actor.CodeOf(err), actor.NotFound)
@@ -256,7 +257,7 @@ func TestTemplates(t *testing.T) {
 	for _, uid := range []actor.UID{loser, old.UID, rec.UID} {
 		equal(t, "gone", must(r.Garbage().Owner(ctx, uid)).Gone, true)
 	}
-	equal(t, "a stranger is gone", must(r.Garbage().Owner(ctx, newTemplateUID())).Gone, false)
+	equal(t, "a stranger is gone", must(r.Garbage().Owner(ctx, schema.NewTemplateUID())).Gone, false)
 
 	fresh := publish(t, r, "new")
 	equal(t, "the namesake", must(r.Templates().Of(ctx, first(r.Actors().Create(ctx, "a", "new")))), fresh)
@@ -302,7 +303,7 @@ func TestANodeCarriesOnUnderANewLease(t *testing.T) {
 func TestASilentNodesLeaseRunsOut(t *testing.T) {
 	r, ctx := start(t)
 	const ttl = time.Second
-	silent := dial(t, r.pool.seeds...)
+	silent := dial(t, r.Addrs()...)
 	began := time.Now()
 	must(silent.Nodes().Join(ctx, actor.Node{Holder: ann}, ttl))
 	activate(t, r, "a", ann)
@@ -323,7 +324,7 @@ func TestALaterBootDisplacesAnEarlierOne(t *testing.T) {
 	join(t, r, ann)
 	rec := activate(t, r, "a", ann)
 	later := actor.Holder{Node: "ann", Boot: 0xff << 56}
-	join(t, dial(t, r.pool.seeds...), later)
+	join(t, dial(t, r.Addrs()...), later)
 
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -372,7 +373,7 @@ func TestARegistryOfOneComesBack(t *testing.T) {
 
 func TestAnotherSecretIsRefused(t *testing.T) {
 	r, ctx := start(t)
-	if _, err := Connect(ctx, r.pool.seeds, must(trust.New(trust.NewSecret())), "", nil); err == nil {
+	if _, err := Connect(ctx, r.Addrs(), must(trust.New(trust.NewSecret())), "", nil); err == nil {
 		t.Fatal("connected")
 	}
 }
@@ -401,7 +402,7 @@ func TestEveryLostRangeIsKeptOutsideTheRecord(t *testing.T) {
 	equal(t, "lost, after a rebuild", must(restored.Actors().Lost(ctx, first(restored.Actors().Get(ctx, "a"))))[:len(want)], want)
 
 	must(r.Actors().Delete(ctx, "a"))
-	equal(t, "the pages of a deleted actor", len(first(r.page(ctx, prefixed(lostPrefix), 1))), 0)
+	equal(t, "the pages of a deleted actor", len(first(r.Page(ctx, schema.Prefixed(schema.LostPrefix), 1))), 0)
 }
 
 func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
@@ -409,27 +410,27 @@ func TestCrashOutputsShareAFixedNumberOfSlots(t *testing.T) {
 	join(t, r, ann)
 	var ids []actor.ID
 	for i := 0; len(ids) < 65; i++ { // one more than their bucket has slots
-		if id := actor.ID(fmt.Sprint("a", i)); bucketOf(id) == bucketOf("a") {
+		if id := actor.ID(fmt.Sprint("a", i)); schema.BucketOf(id) == schema.BucketOf("a") {
 			ids = append(ids, id)
 		}
 	}
 	var recs []actor.Record
-	latest := map[span]actor.ID{}
+	latest := map[schema.Span]actor.ID{}
 	for _, id := range ids {
 		s := ownership.Abandon(activate(t, r, id, ann))
 		s.CrashOutput = []byte(id)
 		recs = append(recs, first(r.Steps().Apply(ctx, s)))
-		latest[crashOutputSlot(s.Record)] = id
+		latest[schema.CrashOutputSlot(s.Record)] = id
 	}
 	for _, rec := range recs {
 		want := ""
-		if latest[crashOutputSlot(rec)] == rec.ID {
+		if latest[schema.CrashOutputSlot(rec)] == rec.ID {
 			want = string(rec.ID)
 		}
 		equal(t, "the last words", string(must(r.Actors().CrashOutput(ctx, rec))), want)
 		must(r.Actors().Delete(ctx, rec.ID))
 	}
-	equal(t, "the words left", len(first(r.page(ctx, prefixed(crashOutputPrefix), 1))), 0)
+	equal(t, "the words left", len(first(r.Page(ctx, schema.Prefixed(schema.CrashOutputPrefix), 1))), 0)
 }
 
 func TestAMarkOfFillingIsTakenOffOnlyByWhoeverSawIt(t *testing.T) {

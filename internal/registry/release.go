@@ -4,10 +4,10 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-)
 
-// restoreKey has a Restored, if the cluster has come from a backup.
-const restoreKey = "rs"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
+)
 
 // Restored describes the latest restore that a cluster has come from. It is zero if there was none, or none since format 9.
 type Restored struct {
@@ -19,22 +19,22 @@ type Restored struct {
 }
 
 // Key returns the key that says so in a restored cluster's catalog.
-func (r Restored) Key() Change { return Change{Key: restoreKey, Value: encodeJSON(r)} }
+func (r Restored) Key() kv.Change { return kv.Change{Key: schema.RestoreKey, Value: kv.EncodeJSON(r)} }
 
 // Restored returns the restore that the cluster has come from.
 func (r *Registry) Restored(ctx context.Context) (Restored, error) {
-	resp, err := r.read(ctx, get(restoreKey))
-	if err != nil || one(resp, 0) == nil {
+	resp, err := r.Read(ctx, kv.Get(schema.RestoreKey))
+	if err != nil || kv.One(resp, 0) == nil {
 		return Restored{}, err
 	}
-	return decodeJSON[Restored](one(resp, 0))
+	return kv.DecodeJSON[Restored](kv.One(resp, 0))
 }
 
 // Release ends Restored.Held for good, and reports whether it was set.
 func (r *Registry) Release(ctx context.Context) (wasHeld bool, _ error) {
 	restored, err := r.Restored(ctx)
 	if err == nil && restored.Held {
-		_, err = r.txn(ctx, &pb.TxnRequest{Success: do(put(restoreKey, encodeJSON(Restored{Name: restored.Name})))})
+		_, err = r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.Put(schema.RestoreKey, kv.EncodeJSON(Restored{Name: restored.Name})))})
 	}
 	if err != nil {
 		return false, err

@@ -11,6 +11,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A guest's timers are part of its state, but are in no checkpoint. So a snapshot, an export and a fallback each keep
@@ -72,11 +74,11 @@ func (fk Forks) timersOfHead(ctx context.Context, rec actor.Record) ([]actor.Tim
 //
 // Preconditions: fk.Unserved != nil.
 func (fk Forks) ServedByFallback(ctx context.Context, rec actor.Record, fallback actor.Rewind) ([]actor.Timer, error) {
-	resp, err := fk.r.read(ctx, get(fallbackTimersKey(rec.UID)))
+	resp, err := fk.r.Read(ctx, kv.Get(schema.FallbackTimersKey(rec.UID)))
 	if err != nil {
 		return nil, err
 	}
-	kept, err := decodeFallbackTimers(one(resp, 0))
+	kept, err := decodeFallbackTimers(kv.One(resp, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -99,21 +101,21 @@ func (s *timerSet) replaceGuestTimers(remembered []actor.Timer) {
 // A commit cannot wait for the store, so they include those that the fallback has served. A rewind finds these by their calls' ids.
 type fallbackTimers map[actor.Epoch][]actor.Timer
 
-func decodeFallbackTimers(kv *mvccpb.KeyValue) (fallbackTimers, error) {
-	if kv == nil {
+func decodeFallbackTimers(row *mvccpb.KeyValue) (fallbackTimers, error) {
+	if row == nil {
 		return fallbackTimers{}, nil
 	}
-	return decodeJSON[fallbackTimers](kv)
+	return kv.DecodeJSON[fallbackTimers](row)
 }
 
 // withNewFallback adds the timers of a step's new fallback to its transaction.
 func (r *Registry) withNewFallback(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
-	key := fallbackTimersKey(s.Record.UID)
-	resp, err := r.read(ctx, get(key))
+	key := schema.FallbackTimersKey(s.Record.UID)
+	resp, err := r.Read(ctx, kv.Get(key))
 	if err != nil {
 		return err
 	}
-	kept, err := decodeFallbackTimers(one(resp, 0))
+	kept, err := decodeFallbackTimers(kv.One(resp, 0))
 	if err != nil {
 		return err
 	}
@@ -124,9 +126,9 @@ func (r *Registry) withNewFallback(ctx context.Context, txn *pb.TxnRequest, s ow
 	maps.DeleteFunc(kept, func(checkpoint actor.Epoch, timers []actor.Timer) bool {
 		return len(timers) == 0 || !slices.Contains(s.Record.FallbackNumbers(), checkpoint)
 	})
-	op := del(key)
+	op := kv.Del(key)
 	if len(kept) > 0 {
-		op = put(key, encodeJSON(kept))
+		op = kv.Put(key, kv.EncodeJSON(kept))
 	}
 	txn.Success = append(txn.Success, op)
 	return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func anyTemplate(actor.Template) error { return nil }
@@ -47,7 +48,7 @@ func TestAReplacedTemplateStaysUntilItsLastActorGoes(t *testing.T) {
 	must(r.Actors().Delete(ctx, "sleeper"))
 	check(r.Templates().DeleteUnusedReplaced(ctx))
 	equal(t, "the templates", templateNames(ctx, r), []string{"box", name})
-	equal(t, "the index of replaced templates", len(first(r.page(ctx, prefixed(replacedPrefix), 10))), 0)
+	equal(t, "the index of replaced templates", len(first(r.Page(ctx, schema.Prefixed(schema.ReplacedPrefix), 10))), 0)
 }
 
 func TestTemplatesThatDoNotFitInOneStepAreRefused(t *testing.T) {
@@ -118,5 +119,5 @@ func TestTheUseOfACachedStepIsKeptUntilItIsDeleted(t *testing.T) {
 	equal(t, "the steps found", found, want)
 	equal(t, "the cache", must(r.TemplateBuilds().CachedSteps(ctx, actor.BuilderPrefix)), want)
 	check(r.Templates().Delete(ctx, name))
-	equal(t, "the notes of use", len(first(r.page(ctx, prefixed(stepUsePrefix), 10))), 0)
+	equal(t, "the notes of use", len(first(r.Page(ctx, schema.Prefixed(schema.StepUsePrefix), 10))), 0)
 }

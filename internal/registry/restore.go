@@ -10,6 +10,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/telemetry/timeline"
 )
 
@@ -43,21 +45,21 @@ type Named struct {
 	Build string
 }
 
-// Named returns the checkpoints of an actor or a template, of which any may be the empty one. Other keys have none.
-func (c Change) Named(count *Contents) ([]Named, error) {
-	kv := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value}
+// NamedBy returns the checkpoints of an actor or a template, of which any may be the empty one. Other keys have none.
+func NamedBy(c kv.Change, count *Contents) ([]Named, error) {
+	row := &mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value}
 	switch {
-	case strings.HasPrefix(c.Key, recordPrefix):
+	case strings.HasPrefix(c.Key, schema.RecordPrefix):
 		count.Actors++
-		rec, err := decodeRecord(kv)
+		rec, err := decodeRecord(row)
 		named := []Named{{Owner: rec.UID, Root: rec.Head.Root, What: "actor " + string(rec.ID), Build: rec.Head.Build}}
 		for _, f := range rec.Fallbacks { // Their build is the head's.
 			named = append(named, Named{Owner: rec.UID, Root: f.Root, What: nameOfFallback(rec, f), IsFallback: true})
 		}
 		return named, err
-	case strings.HasPrefix(c.Key, templatePrefix):
+	case strings.HasPrefix(c.Key, schema.TemplatePrefix):
 		count.Templates++
-		t, err := decodeTemplate(kv)
+		t, err := decodeTemplate(row)
 		named := Named{Owner: t.UID, Root: t.Root, What: "template " + t.Name}
 		if t.HoldsAnActor() {
 			named.Build = t.Build
@@ -72,8 +74,8 @@ func nameOfFallback(rec actor.Record, f actor.Fallback) string {
 }
 
 // WithoutFallbacks returns a key as it is, unless it is a record. That loses the fallbacks for whose Named.What lacks is true.
-func (c Change) WithoutFallbacks(lacks func(what string) bool) (Change, error) {
-	if !strings.HasPrefix(c.Key, recordPrefix) {
+func WithoutFallbacks(c kv.Change, lacks func(what string) bool) (kv.Change, error) {
+	if !strings.HasPrefix(c.Key, schema.RecordPrefix) {
 		return c, nil
 	}
 	rec, err := decodeRecord(&mvccpb.KeyValue{Key: []byte(c.Key), Value: c.Value})
@@ -86,27 +88,34 @@ func (c Change) WithoutFallbacks(lacks func(what string) bool) (Change, error) {
 const RestoreLeap = 64
 
 // MayBeRestored reports false only for a cluster that has never been restored from a backup.
-func (s CatalogState) MayBeRestored() bool { return s.Generation > RestoreLeap }
+func MayBeRestored(s kv.CatalogState) bool { return s.Generation > RestoreLeap }
 
 // ofTheOriginal has the prefixes of the keys that describe a cluster's machines and its cold tier. A restored copy must never call those.
-var ofTheOriginal = []string{storePrefix, usedStorePrefix, gapPrefix, aheadPrefix, logPrefix, coldPrefix}
+var ofTheOriginal = []string{
+	schema.StorePrefix,
+	schema.UsedStorePrefix,
+	schema.GapPrefix,
+	schema.AheadPrefix,
+	schema.LogPrefix,
+	schema.ColdPrefix,
+}
 
 // issuedTokens has the prefixes of the keys that list tokens. A backup cannot know which have been revoked since,
 // so a restore lists none, and that ends them all.
-var issuedTokens = []string{tokenPrefix, tenantTokenPrefix}
+var issuedTokens = []string{schema.TokenPrefix, schema.TenantTokenPrefix}
 
 // Restoring returns what turns each key of a backup into that of a catalog from which a new cluster can be rebuilt.
 // It returns a deletion for a key that is left out. floor is where each actor's counters go on.
-func Restoring(floor uint64, backup, now time.Time) func(Change) (Change, error) {
+func Restoring(floor uint64, backup, now time.Time) func(kv.Change) (kv.Change, error) {
 	rules := rebuildRules{floor: floor, now: now, logs: newOldLogs(), backup: backup}
-	return func(c Change) (Change, error) {
+	return func(c kv.Change) (kv.Change, error) {
 		is := func(prefix string) bool { return strings.HasPrefix(c.Key, prefix) }
-		if slices.ContainsFunc(ofTheOriginal, is) || slices.ContainsFunc(issuedTokens, is) || c.Key == restoreKey {
-			return Change{Deleted: true}, nil
+		if slices.ContainsFunc(ofTheOriginal, is) || slices.ContainsFunc(issuedTokens, is) || c.Key == schema.RestoreKey {
+			return kv.Change{Deleted: true}, nil
 		}
 		op, err := rules.apply(c)
 		write := op.GetRequestPut()
-		return Change{Key: string(write.GetKey()), Value: write.GetValue(), Deleted: write == nil}, err
+		return kv.Change{Key: string(write.GetKey()), Value: write.GetValue(), Deleted: write == nil}, err
 	}
 }
 
@@ -123,4 +132,6 @@ func (p *rebuildRules) record(rec actor.Record) actor.Record {
 }
 
 // NamesALog reports whether a key names a node's log. A node that has stopped in order leaves none.
-func (c Change) NamesALog() bool { return strings.HasPrefix(c.Key, logPrefix) && len(c.Value) > 0 }
+func NamesALog(c kv.Change) bool {
+	return strings.HasPrefix(c.Key, schema.LogPrefix) && len(c.Value) > 0
+}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func TestARetentionCountsFromThePauseAndEndsWithIt(t *testing.T) {
@@ -47,12 +49,12 @@ func TestARetentionOutlivesARebuildUnlessAResumeMayBeLost(t *testing.T) {
 	w := Workspace{ID: "w", Paused: true, Retention: time.Hour, RetainedFrom: Moment{Wall: noon}}
 	for name, rules := range map[string]rebuildRules{"a rebuild": {}, "a restore": {backup: noon}, "a loss": {mayLackChanges: true}} {
 		rebuild := func(key string, value, into any) {
-			check(json.Unmarshal(must(rules.apply(Change{Key: key, Value: encodeJSON(value)})).GetRequestPut().Value, into))
+			check(json.Unmarshal(must(rules.apply(kv.Change{Key: key, Value: kv.EncodeJSON(value)})).GetRequestPut().Value, into))
 		}
 		var after Workspace
 		var timers timerSet
-		rebuild(workspaceKey(w.ID), w, &after)
-		rebuild(timersKey(w.UID), timerSet{Timers: []actor.Timer{w.retention()}}, &timers)
+		rebuild(schema.WorkspaceKey(w.ID), w, &after)
+		rebuild(schema.TimersKey(w.UID), timerSet{Timers: []actor.Timer{w.retention()}}, &timers)
 		_, expires := after.Expires()
 		want := !rules.mayLackChanges
 		equal(t, "whether it expires after "+name, []bool{expires, timers.Timers[0].Do == actor.DoDelete}, []bool{want, want})

@@ -19,19 +19,15 @@ func TestARetirementIsMarkedInOneStep(t *testing.T) {
 		check(other.Stores().Put(ctx, actor.StoreServer{Name: name}))
 	}
 	overtakenBy := func(command func()) *Registry {
-		r := dial(t, other.pool.seeds...)
+		r := dial(t, other.Addrs()...)
 		once := sync.OnceFunc(command)
-		conn := must(r.pool.dial(r.pool.seeds[0], grpc.WithUnaryInterceptor(
+		check(r.Pool().Intercept(
 			func(ctx context.Context, method string, req, reply any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 				if txn, ok := req.(*pb.TxnRequest); ok && strings.Contains(txn.String(), "request_put") {
 					once()
 				}
 				return invoke(ctx, method, req, reply, c, opts...)
-			})))
-		r.pool.close()
-		r.pool.mu.Lock()
-		defer r.pool.mu.Unlock()
-		r.pool.conns = []*grpc.ClientConn{conn}
+			}))
 		return r
 	}
 

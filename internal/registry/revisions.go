@@ -13,6 +13,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A store that is put back together with the registry looks sound. Only the clients have seen what it has lost.
@@ -41,7 +43,9 @@ type endOfStart struct {
 	Found      int64
 }
 
-func lastBeatKey(startKey string) string { return lastBeatPrefix + startKey[len(startPrefix):] }
+func lastBeatKey(startKey string) string {
+	return schema.LastBeatPrefix + startKey[len(schema.StartPrefix):]
+}
 
 // keptBeats bounds Revisions.beats. It is a judgement.
 const keptBeats = 64
@@ -71,23 +75,23 @@ type Revisions struct {
 func (r *Registry) BeginRevisions(ctx context.Context, node string) (*Revisions, error) {
 	v := &Revisions{r: r, start: 1 + rand.N[uint64](math.MaxUint64)}
 	v.reached, _ = lru.New[uint64, int64](rememberedStarts) // New fails only for a size below 1.
-	pointer := lastStartPrefix + node
-	own := startKey(v.start)
+	pointer := schema.LastStartPrefix + node
+	own := schema.StartKey(v.start)
 	for {
-		resp, err := r.read(ctx, get(pointer), get(own), getCatalogState())
+		resp, err := r.Read(ctx, kv.Get(pointer), kv.Get(own), kv.GetCatalogState())
 		if err != nil {
 			return nil, err
 		}
-		v.generation = r.Catalog().stateIn(ctx, resp).Generation
-		if one(resp, 1) != nil {
-			v.startedAt = one(resp, 1).CreateRevision
+		v.generation = r.Catalog().StateIn(ctx, resp).Generation
+		if kv.One(resp, 1) != nil {
+			v.startedAt = kv.One(resp, 1).CreateRevision
 			v.beats = []int64{v.startedAt}
 			v.reached.Add(v.start, math.MaxInt64)
 			r.session.Load().revisions.Store(v)
 			return v, nil
 		}
-		last := one(resp, 0)
-		ops := do(put(pointer, []byte(own)), put(own, []byte(startIsLatest)), put(lastBeatKey(own), nil))
+		last := kv.One(resp, 0)
+		ops := kv.Do(kv.Put(pointer, []byte(own)), kv.Put(own, []byte(startIsLatest)), kv.Put(lastBeatKey(own), nil))
 		if last != nil {
 			ending, err := v.ending(ctx, string(last.Value))
 			if err != nil {
@@ -95,7 +99,7 @@ func (r *Registry) BeginRevisions(ctx context.Context, node string) (*Revisions,
 			}
 			ops = append(ops, ending...)
 		}
-		if _, err := r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(pointer, last.GetModRevision())), Success: ops}); err != nil {
+		if _, err := r.Txn(ctx, &pb.TxnRequest{Compare: kv.When(kv.Unchanged(pointer, last.GetModRevision())), Success: ops}); err != nil {
 			return nil, err
 		}
 	}
@@ -103,15 +107,15 @@ func (r *Registry) BeginRevisions(ctx context.Context, node string) (*Revisions,
 
 // ending returns the writes that end the start of a key.
 func (v *Revisions) ending(ctx context.Context, key string) ([]*pb.RequestOp, error) {
-	resp, err := v.r.read(ctx, get(lastBeatKey(key)))
+	resp, err := v.r.Read(ctx, kv.Get(lastBeatKey(key)))
 	if err != nil {
 		return nil, err
 	}
 	value := []byte(startHasEnded)
-	if beat := one(resp, 0); beat != nil {
-		value = append(value, encodeJSON(endOfStart{v.generation, beat.ModRevision, resp.Header.Revision})...)
+	if beat := kv.One(resp, 0); beat != nil {
+		value = append(value, kv.EncodeJSON(endOfStart{v.generation, beat.ModRevision, resp.Header.Revision})...)
 	}
-	return do(put(key, value), del(lastBeatKey(key))), nil
+	return kv.Do(kv.Put(key, value), kv.Del(lastBeatKey(key))), nil
 }
 
 // noteBeat is given the revision of each heartbeat. v may be nil.
@@ -131,7 +135,7 @@ func (v *Revisions) noteBeat(revision int64) {
 // stored returns the latest heartbeat that the catalog has passed, and its start, or zeros. It forgets those before it.
 // further is where the catalog ends, if the start has had a heartbeat since.
 func (v *Revisions) stored() (start uint64, beat, further int64) {
-	logged := v.r.mark.lastLogged()
+	logged := v.r.LastLogged()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for len(v.beats) > 1 && v.beats[1] <= logged {
@@ -149,7 +153,7 @@ func (v *Revisions) stored() (start uint64, beat, further int64) {
 // Present returns the revision for an answer. It makes no call.
 func (v *Revisions) Present() actor.Revision {
 	// A registry may lose whatever the catalog lacks, and no harm is done. So only the rest is claimed.
-	present := actor.Revision{Generation: v.generation, Number: v.r.highestRevision.Load()}
+	present := actor.Revision{Generation: v.generation, Number: v.r.SeenRevision()}
 	present.Start, present.Stored, present.Further = v.stored()
 	return present
 }
@@ -169,7 +173,7 @@ func (v *Revisions) CreatedUpTo(seen actor.Revision) int64 {
 func (v *Revisions) Knows(seen actor.Revision) bool {
 	reached, _ := v.reached.Peek(seen.Start)
 	claimed := max(seen.Stored, seen.Further)
-	return seen.Start == 0 || seen.Generation == v.generation && reached > 0 && claimed <= min(reached, v.r.highestRevision.Load())
+	return seen.Start == 0 || seen.Generation == v.generation && reached > 0 && claimed <= min(reached, v.r.SeenRevision())
 }
 
 // Check returns ErrPutBack if the cluster has lost something that it had stored when a client was given seen.
@@ -177,12 +181,12 @@ func (v *Revisions) Check(ctx context.Context, seen actor.Revision) error {
 	if v.Knows(seen) {
 		return nil
 	}
-	key := startKey(seen.Start)
-	resp, err := v.r.read(ctx, get(key), get(lastBeatKey(key)))
+	key := schema.StartKey(seen.Start)
+	resp, err := v.r.Read(ctx, kv.Get(key), kv.Get(lastBeatKey(key)))
 	if err != nil {
 		return err
 	}
-	start, beat := one(resp, 0), one(resp, 1)
+	start, beat := kv.One(resp, 0), kv.One(resp, 1)
 	if start == nil || seen.Generation > v.generation {
 		return ErrPutBack
 	}
@@ -207,18 +211,4 @@ func (v *Revisions) Check(ctx context.Context, seen actor.Revision) error {
 		return ErrPutBack
 	}
 	return nil
-}
-
-// noteRevision raises highestRevision.
-func (r *Registry) noteRevision(revision int64) {
-	for old := r.highestRevision.Load(); old < revision; old = r.highestRevision.Load() {
-		r.highestRevision.CompareAndSwap(old, revision)
-	}
-}
-
-// lastLogged returns where the catalog's last segment ended, as of the highest mark that has been seen.
-func (t *markTracker) lastLogged() int64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.logged
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 func TestARevisionBeyondTheEndOfItsStartIsOfALostHistory(t *testing.T) {
@@ -14,13 +15,13 @@ func TestARevisionBeyondTheEndOfItsStartIsOfALostHistory(t *testing.T) {
 	equal(t, "the start, while the catalog lacks it", earlier.Present().Start, uint64(0))
 	recordAll := func() {
 		now := must(r.Catalog().State(ctx)).Revision
-		check(r.Catalog().RaiseMark(ctx, Mark{Reached: now, Logged: now}))
+		check(r.Catalog().RaiseMark(ctx, kv.Mark{Reached: now, Logged: now}))
 	}
 	recordAll()
 	seen := earlier.Present()
 	equal(t, "the start, once the catalog has it", seen.Start, earlier.start)
 
-	restarted := dial(t, r.pool.seeds...)
+	restarted := dial(t, r.Addrs()...)
 	nextBoot := ann
 	nextBoot.Boot++
 	join(t, restarted, nextBoot)
@@ -55,7 +56,7 @@ func TestAPutBackShowsThoughTheRevisionHasCaughtUp(t *testing.T) {
 	r, ctx := start(t)
 	must(r.Catalog().Begin(ctx))
 	begin := func(h actor.Holder) (*Session, *Revisions) {
-		own := dial(t, r.pool.seeds...)
+		own := dial(t, r.Addrs()...)
 		return join(t, own, h), must(own.BeginRevisions(ctx, h.Node))
 	}
 	session, dead := begin(ann)
@@ -87,13 +88,13 @@ func TestAPutBackShowsThoughNoHeartbeatCameBeforeTheLostChanges(t *testing.T) {
 	dead := must(r.BeginRevisions(ctx, ann.Node))
 	session.stop()
 	<-session.done
-	restarted := dial(t, r.pool.seeds...)
+	restarted := dial(t, r.Addrs()...)
 	join(t, restarted, actor.Holder{Node: ann.Node, Boot: ann.Boot + 1})
 	later := must(restarted.BeginRevisions(ctx, ann.Node))
 
 	changed := later.startedAt + 1
-	check(r.Catalog().RaiseMark(ctx, Mark{Reached: later.startedAt, Logged: later.startedAt}))
-	check(r.Catalog().RaiseMark(ctx, Mark{Reached: changed, Logged: changed}))
+	check(r.Catalog().RaiseMark(ctx, kv.Mark{Reached: later.startedAt, Logged: later.startedAt}))
+	check(r.Catalog().RaiseMark(ctx, kv.Mark{Reached: changed, Logged: changed}))
 	check(later.Check(ctx, dead.Present()))
 	dead.noteBeat(changed + 1)
 	lost, _ := actor.ParseRevision(dead.Present().String())

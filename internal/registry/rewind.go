@@ -12,6 +12,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // ErrInUse means that garbage must stay for now, because a rewind, an export or a backup may be using it.
@@ -35,13 +37,13 @@ type passingHolder struct {
 }
 
 // dismissIfOver removes the key of a passingHolder, or else returns ErrInUse.
-func (fk Forks) dismissIfOver(ctx context.Context, kv *mvccpb.KeyValue) error {
-	h, err := decodeJSON[passingHolder](kv)
+func (fk Forks) dismissIfOver(ctx context.Context, row *mvccpb.KeyValue) error {
+	h, err := kv.DecodeJSON[passingHolder](row)
 	if err != nil {
 		return err
 	}
 	if h.Export != (actor.UID{}) {
-		return fk.r.Exports().dismissIfOver(ctx, h.Export, string(kv.Key))
+		return fk.r.Exports().dismissIfOver(ctx, h.Export, string(row.Key))
 	}
 	o, err := fk.r.Garbage().Owner(ctx, h.Actor)
 	if err != nil {
@@ -50,7 +52,7 @@ func (fk Forks) dismissIfOver(ctx context.Context, kv *mvccpb.KeyValue) error {
 	if o.Actor != nil && o.Actor.Rollbacks == h.Rollbacks && (o.Actor.Held() || time.Now().Before(h.Until)) {
 		return ErrInUse
 	}
-	_, err = fk.r.run(ctx, del(string(kv.Key)))
+	_, err = fk.r.Run(ctx, kv.Del(string(row.Key)))
 	return err
 }
 
@@ -59,13 +61,13 @@ func (as Actors) HasRebooted(ctx context.Context, rec actor.Record, key uint64) 
 	if rec.LastReboot == 0 || rec.LastReboot == key {
 		return rec.LastReboot == key, nil
 	}
-	resp, err := as.r.read(ctx, get(rebootedKey(rec.UID, key)))
+	resp, err := as.r.Read(ctx, kv.Get(schema.RebootedKey(rec.UID, key)))
 	if err != nil {
 		return false, err
 	}
 	// A repeat is answered from rec, which must therefore be no older than the reboot.
-	kept := one(resp, 0)
-	return kept != nil && string(kept.Value) <= be64(rec.Rollbacks), nil
+	kept := kv.One(resp, 0)
+	return kept != nil && string(kept.Value) <= schema.BigEndian(rec.Rollbacks), nil
 }
 
 // PlanRewind returns the rewind to one of an actor's snapshots, with no key. Its checkpoint is kept, even if the snapshot is deleted,
@@ -83,11 +85,11 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 		if err != nil {
 			return to, nil, err
 		}
-		key := holderKey(t.Origin.Pin, newTemplateUID())
+		key := schema.HolderKey(t.Origin.Pin, schema.NewTemplateUID())
 		holder := passingHolder{Actor: rec.UID, Rollbacks: rec.Rollbacks, Until: time.Now().Add(rewindMayWait), ListsTimers: t.Timers != nil}
-		resp, err := fk.r.txn(ctx, &pb.TxnRequest{
-			Compare: when(unchanged(templatePrefix+snapshot, revision)),
-			Success: do(put(key, encodeJSON(holder))),
+		resp, err := fk.r.Txn(ctx, &pb.TxnRequest{
+			Compare: kv.When(kv.Unchanged(schema.TemplatePrefix+snapshot, revision)),
+			Success: kv.Do(kv.Put(key, kv.EncodeJSON(holder))),
 		})
 		if err != nil {
 			return to, nil, err
@@ -96,7 +98,7 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 			to.Hold = []byte(key)
 			to.Timers = t.Timers
 			to.Rewind = actor.Rewind{Epoch: t.Origin.Checkpoint, Root: t.Root, Build: t.Build, Lasting: t.Lasting}
-			return to, func(ctx context.Context) { _, _ = fk.r.run(ctx, del(key)) }, nil // If that fails, Unpin removes the key.
+			return to, func(ctx context.Context) { _, _ = fk.r.Run(ctx, kv.Del(key)) }, nil // If that fails, Unpin removes the key.
 		}
 	}
 }
@@ -109,7 +111,7 @@ func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot acto
 	if err != nil {
 		return err
 	}
-	if familyOf(cmp.Or(snapshot.OfTemplateUID, rec.UID)) != familyOf(own.UID) {
+	if schema.FamilyOf(cmp.Or(snapshot.OfTemplateUID, rec.UID)) != schema.FamilyOf(own.UID) {
 		own = snapshot // The rewind changes the template too.
 	}
 	if memory := rec.Spec(own).Memory; memory < snapshot.Memory && actor.CheckLasting(snapshot.Lasting, memory) != nil {
@@ -123,28 +125,28 @@ func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot acto
 func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
 	var holder passingHolder
 	if hold := string(s.Rewind.Hold); hold != "" {
-		resp, err := r.read(ctx, get(hold))
+		resp, err := r.Read(ctx, kv.Get(hold))
 		if err != nil {
 			return err
 		}
-		if one(resp, 0) == nil {
+		if kv.One(resp, 0) == nil {
 			return errors.New("the rewind came so late that its snapshot is no longer kept")
 		}
-		if holder, err = decodeJSON[passingHolder](one(resp, 0)); err != nil {
+		if holder, err = kv.DecodeJSON[passingHolder](kv.One(resp, 0)); err != nil {
 			return err
 		}
-		txn.Compare = append(txn.Compare, present(hold))
+		txn.Compare = append(txn.Compare, kv.Present(hold))
 	}
 	rec := s.Record
-	resp, err := r.read(ctx, get(timersKey(rec.UID)), get(fallbackTimersKey(rec.UID)), get(labellingKey(rec.ID)),
-		getSpan(earlierLostPages(s)))
+	resp, err := r.Read(ctx, kv.Get(schema.TimersKey(rec.UID)), kv.Get(schema.FallbackTimersKey(rec.UID)), kv.Get(labellingKey(rec.ID)),
+		kv.GetSpan(earlierLostPages(s)))
 	if err != nil {
 		return err
 	}
-	set, timersErr := decodeTimers(rec.ID, one(resp, 0))
-	kept, keptErr := decodeFallbackTimers(one(resp, 1))
-	labelling, labelsErr := decodeLabelling(one(resp, 2))
-	pages, pagesErr := rewindLostPages(all(resp, 3), s)
+	set, timersErr := decodeTimers(rec.ID, kv.One(resp, 0))
+	kept, keptErr := decodeFallbackTimers(kv.One(resp, 1))
+	labelling, labelsErr := decodeLabelling(kv.One(resp, 2))
+	pages, pagesErr := rewindLostPages(kv.All(resp, 3), s)
 	if err := errors.Join(timersErr, keptErr, labelsErr, pagesErr); err != nil {
 		return err
 	}
@@ -160,8 +162,8 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		set.remove(undoneBy(rec.Lost))
 		set.remove(func(t actor.Timer) bool { return t.Epoch > s.Rewind.Rewind.Epoch })
 	}
-	txn.Compare = append(txn.Compare, unchanged(timersKey(rec.UID), one(resp, 0).GetModRevision()))
+	txn.Compare = append(txn.Compare, kv.Unchanged(schema.TimersKey(rec.UID), kv.One(resp, 0).GetModRevision()))
 	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling), pages)
-	txn.Success = append(txn.Success, folded(ops)...)
+	txn.Success = append(txn.Success, kv.Folded(ops)...)
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func (g *timerGuest) rewind(held ...actor.SeqRange) {
@@ -84,7 +86,7 @@ func TestARewindTellsAnOldSnapshotFromOneWithNoTimers(t *testing.T) {
 	snapshot("old", true)
 	old := must(g.r.Templates().Get(g.ctx, "old"))
 	old.Timers = nil
-	must(g.r.run(g.ctx, put(templatePrefix+"old", encodeTemplate(old))))
+	must(g.r.Run(g.ctx, kv.Put(schema.TemplatePrefix+"old", encodeTemplate(old))))
 	g.answer("other", false)
 	g.rec = must(bear(g.ctx, g.r, g.rec, actor.ForkTargets{Snapshot: "with"}, packs(g.rec.UID, 1)))
 	snapshot("without", false)
@@ -125,9 +127,9 @@ func TestARewindsEventHasLabels(t *testing.T) {
 	hook := must(g.r.Events().SetHook(g.ctx, "", webhook, true))
 	g.r.accounts.Store(new(must(g.r.Tenants().Owning(g.ctx, g.rec.ID))))
 	want := actor.Labelling{Labels: map[string]string{"plan": "pro"}, Expires: noon}
-	must(g.r.run(g.ctx, put(labellingKey(g.rec.ID), encodeJSON(want))))
+	must(g.r.Run(g.ctx, kv.Put(labellingKey(g.rec.ID), kv.EncodeJSON(want))))
 	g.rewind()
-	events := must(decodeAll(first(g.r.page(g.ctx, eventsOf(hook.ID), 10)), decodeJSON[actor.Event]))
+	events := must(kv.DecodeAll(first(g.r.Page(g.ctx, eventsOf(hook.ID), 10)), kv.DecodeJSON[actor.Event]))
 	equal(t, "the count of events", len(events), 1)
 	equal(t, "its labels and expiry", events[0].Data.Labelling, want)
 }
@@ -138,11 +140,11 @@ func TestTheHoldOfARewindThatNeverBeganRunsOut(t *testing.T) {
 	g.rec = must(bear(g.ctx, g.r, g.rec, actor.ForkTargets{Snapshot: "old"}, []actor.PackID{pin}))
 	late := first(g.r.Forks().PlanRewind(g.ctx, g.rec, "old"))
 	snapshot := must(g.r.Templates().Get(g.ctx, "old"))
-	must(g.r.run(g.ctx, releasePin(snapshot.Origin, snapshot.UID)...))
+	must(g.r.Run(g.ctx, releasePin(snapshot.Origin, snapshot.UID)...))
 	g.apply(ownership.Abandon(g.rec))
 	equal(t, "an early look at the pin", g.r.Garbage().Unpin(g.ctx, pin), ErrInUse)
 
-	must(g.r.run(g.ctx, put(string(late.Hold), encodeJSON(passingHolder{Actor: g.rec.UID, Until: time.Now()}))))
+	must(g.r.Run(g.ctx, kv.Put(string(late.Hold), kv.EncodeJSON(passingHolder{Actor: g.rec.UID, Until: time.Now()}))))
 	g.apply(ownership.Activate(g.rec, ann))
 	equal(t, "a look while a node may be rewinding the actor", g.r.Garbage().Unpin(g.ctx, pin), ErrInUse)
 	g.apply(ownership.Abandon(g.rec))

@@ -6,9 +6,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
-
-const roomClaimsPrefix = upkeepPrefix + "r/" // NAME → the claims of that node, while it has any
 
 // RoomClaims is what one node's saves are waiting for in a full store. It means nothing once that node has lost its lease.
 type RoomClaims struct {
@@ -18,15 +18,15 @@ type RoomClaims struct {
 
 // PutRoomClaims replaces a node's claims.
 func (ns Nodes) PutRoomClaims(ctx context.Context, c RoomClaims) error {
-	op := del(roomClaimsPrefix + c.Holder.Node)
+	op := kv.Del(schema.RoomClaimsPrefix + c.Holder.Node)
 	if len(c.Claims) > 0 {
-		op = put(roomClaimsPrefix+c.Holder.Node, encodeJSON(c))
+		op = kv.Put(schema.RoomClaimsPrefix+c.Holder.Node, kv.EncodeJSON(c))
 	}
-	_, err := ns.r.txn(ctx, &pb.TxnRequest{Success: do(op)})
+	_, err := ns.r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(op)})
 	return err
 }
 
 // WatchRoomClaims is Nodes.Watch for the nodes' claims.
 func (ns Nodes) WatchRoomClaims(ctx context.Context, fn func([]RoomClaims)) error {
-	return watch(ctx, ns.r, prefixed(roomClaimsPrefix), fn)
+	return kv.Watch(ctx, ns.r.Client, schema.Prefixed(schema.RoomClaimsPrefix), fn)
 }

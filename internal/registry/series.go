@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A client's attempt at a call can be late, as a copy of a transaction can. Unlike that copy, it would read the registry afresh,
@@ -37,11 +39,11 @@ func (r *Registry) Series() Series { return Series{r} }
 
 // Current returns the name of a caller's current series.
 func (sr Series) Current(ctx context.Context, caller string) (string, error) {
-	resp, err := sr.r.read(ctx, get(callerKey(caller)))
+	resp, err := sr.r.Read(ctx, kv.Get(schema.CallerKey(caller)))
 	if err != nil {
 		return "", err
 	}
-	return cmp.Or(string(one(resp, 0).GetValue()), actor.FirstSeries), nil
+	return cmp.Or(string(kv.One(resp, 0).GetValue()), actor.FirstSeries), nil
 }
 
 // Check returns nil if series is current. If it has ended, the error is Unconfirmed.
@@ -58,26 +60,26 @@ func (sr Series) Check(ctx context.Context, series actor.Series) error {
 
 // End ends series, unless it has ended already.
 func (sr Series) End(ctx context.Context, series actor.Series) error {
-	key := callerKey(series.Caller)
-	_, err := sr.r.write(ctx, key, &pb.TxnRequest{Compare: when(isCurrent(series)), Success: do(put(key, []byte(rand.Text())))})
+	key := schema.CallerKey(series.Caller)
+	_, err := sr.r.Write(ctx, key, &pb.TxnRequest{Compare: kv.When(isCurrent(series)), Success: kv.Do(kv.Put(key, []byte(rand.Text())))})
 	return err
 }
 
 func isCurrent(series actor.Series) *pb.Compare {
 	if series.Name == actor.FirstSeries {
-		return absent(callerKey(series.Caller))
+		return kv.Absent(schema.CallerKey(series.Caller))
 	}
-	return valueIs(callerKey(series.Caller), series.Name)
+	return kv.ValueIs(schema.CallerKey(series.Caller), series.Name)
 }
 
 // writeForCall is write, but it does nothing and returns an error if the series of ctx has ended, or its token's life or tenant.
 func (r *Registry) writeForCall(ctx context.Context, batchKey string, t *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ifCurrent(ctx, t, func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.write(ctx, batchKey, t) })
+	return ifCurrent(ctx, t, func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.Write(ctx, batchKey, t) })
 }
 
 // txnForCall is to txn as writeForCall is to write.
 func (r *Registry) txnForCall(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ifCurrent(ctx, t, func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.txn(ctx, t) })
+	return ifCurrent(ctx, t, func(t *pb.TxnRequest) (*pb.TxnResponse, error) { return r.Txn(ctx, t) })
 }
 
 func ifCurrent(ctx context.Context, t *pb.TxnRequest, send func(*pb.TxnRequest) (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
@@ -86,17 +88,17 @@ func ifCurrent(ctx context.Context, t *pb.TxnRequest, send func(*pb.TxnRequest) 
 		conditions = append(conditions, isCurrent(series))
 	}
 	if g, ok := tokenOfOneActor(ctx); ok {
-		conditions = append(conditions, valueIs(lifeKeyOf(g), g.Life))
+		conditions = append(conditions, kv.ValueIs(lifeKeyOf(g), g.Life))
 	}
 	if len(conditions) == 0 {
 		return send(t)
 	}
-	resp, err := send(&pb.TxnRequest{Compare: conditions, Success: do(nested(t))})
+	resp, err := send(&pb.TxnRequest{Compare: conditions, Success: kv.Do(kv.Nested(t))})
 	if err != nil {
 		return nil, err
 	}
 	if !resp.Succeeded {
 		return nil, errSeriesEnded
 	}
-	return innerOf(resp), nil
+	return kv.InnerOf(resp), nil
 }

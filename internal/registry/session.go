@@ -14,6 +14,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/heartbeat"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -72,34 +74,34 @@ func (ns Nodes) Join(ctx context.Context, n actor.Node, ttl time.Duration) (*Ses
 	if err := s.take(ctx, true); err != nil {
 		return nil, fmt.Errorf("join the cluster as %s: %w", n.Node, err)
 	}
-	ctx, s.stop = context.WithCancel(ns.r.life)
+	ctx, s.stop = context.WithCancel(ns.r.Life())
 	ns.r.session.Store(s)
-	ns.r.wg.Go(func() { s.keep(ctx) })
+	ns.r.Go(func() { s.keep(ctx) })
 	return s, nil
 }
 
 // NoteStart makes a lasting change that means nothing, so that the catalog gets a segment before the node joins.
 func (ns Nodes) NoteStart(ctx context.Context, node string) error {
-	_, err := ns.r.txn(ctx, &pb.TxnRequest{Success: do(put(joinedPrefix+node, nil))})
+	_, err := ns.r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.Put(schema.JoinedPrefix+node, nil))})
 	return err
 }
 
 // take takes a lease, by writing the node's key. Only the first take may displace another
 // boot, or a stalled process would push out its successor on waking.
 func (s *Session) take(ctx context.Context, displace bool) error {
-	resp, err := s.r.read(ctx, s.takeReads()...)
-	for err == nil && one(resp, 0) == nil {
-		if !displace && len(all(resp, 1)) > 0 {
+	resp, err := s.r.Read(ctx, s.takeReads()...)
+	for err == nil && kv.One(resp, 0) == nil {
+		if !displace && len(kv.All(resp, 1)) > 0 {
 			return errDisplaced
 		}
-		if one(resp, 4) != nil { // A retirement knows only of the nodes that have leases.
+		if kv.One(resp, 4) != nil { // A retirement knows only of the nodes that have leases.
 			return fmt.Errorf("this node's newest sandbox build, %s, %w", s.node.Build, errBuildRetired)
 		}
-		if _, err := formatIn(one(resp, 5)); err != nil { // So does an upgrade.
+		if _, err := kv.FormatIn(kv.One(resp, 5)); err != nil { // So does an upgrade.
 			return err
 		}
-		if _, err = s.r.txn(ctx, s.takeTxn(resp, displace)); err == nil {
-			resp, err = s.r.read(ctx, s.takeReads()...)
+		if _, err = s.r.Txn(ctx, s.takeTxn(resp, displace)); err == nil {
+			resp, err = s.r.Read(ctx, s.takeReads()...)
 		}
 	}
 	if err != nil {
@@ -119,34 +121,35 @@ func (s *Session) take(ctx context.Context, displace bool) error {
 // takeReads returns the reads that come before takeTxn.
 func (s *Session) takeReads() []*pb.RequestOp {
 	name := s.node.Node
-	return do(get(nodeKey(s.node.Holder)), getSpan(bootsOf(name)), get(joinedPrefix+name), get(rejoinedPrefix+name),
-		get(retiredPrefix+s.node.Build), get(formatKey))
+	return kv.Do(kv.Get(schema.NodeKey(s.node.Holder)), kv.GetSpan(schema.BootsOf(name)), kv.Get(schema.JoinedPrefix+name),
+		kv.Get(schema.RejoinedPrefix+name),
+		kv.Get(schema.RetiredPrefix+s.node.Build), kv.Get(schema.FormatKey))
 }
 
 // takeTxn returns the transaction that takes a lease, unless a boot of this node has joined or left since the reads.
 // Only the first take writes a lasting key. A later one may go to an old registry, where that could hide a lost write.
 func (s *Session) takeTxn(reads *pb.TxnResponse, isFirst bool) *pb.TxnRequest {
-	key := nodeKey(s.node.Holder)
-	boots := bootsOf(s.node.Node)
-	beats := prefixed(heartbeat.Prefix + boots.from)
-	joined := joinedPrefix + s.node.Node
-	rejoined := rejoinedPrefix + s.node.Node
+	key := schema.NodeKey(s.node.Holder)
+	boots := schema.BootsOf(s.node.Node)
+	beats := schema.Prefixed(heartbeat.Prefix + boots.From)
+	joined := schema.JoinedPrefix + s.node.Node
+	rejoined := schema.RejoinedPrefix + s.node.Node
 	guard := rejoined
 	if isFirst {
 		guard = joined
 	}
 	return &pb.TxnRequest{
-		Compare: when(unchanged(joined, one(reads, 2).GetModRevision()), unchanged(rejoined, one(reads, 3).GetModRevision()),
-			absent(retiredPrefix+s.node.Build), unchanged(formatKey, one(reads, 5).GetModRevision())),
+		Compare: kv.When(kv.Unchanged(joined, kv.One(reads, 2).GetModRevision()), kv.Unchanged(rejoined, kv.One(reads, 3).GetModRevision()),
+			kv.Absent(schema.RetiredPrefix+s.node.Build), kv.Unchanged(schema.FormatKey, kv.One(reads, 5).GetModRevision())),
 		Success: append(expectation(s.node),
-			put(guard, nil),
-			put(key, encodeJSON(s.node)),
+			kv.Put(guard, nil),
+			kv.Put(key, kv.EncodeJSON(s.node)),
 			heartbeat.Beat(key, s.ttl),
 			// These delete the keys of the node's other boots. A heartbeat that stayed would keep their unsaved actors: see Steps.Reap.
-			delSpan(span{boots.from, key}),
-			delSpan(boots.beyond(key)),
-			delSpan(span{beats.from, heartbeat.Prefix + key}),
-			delSpan(beats.beyond(heartbeat.Prefix+key)),
+			kv.DelSpan(schema.Span{From: boots.From, To: key}),
+			kv.DelSpan(boots.Beyond(key)),
+			kv.DelSpan(schema.Span{From: beats.From, To: heartbeat.Prefix + key}),
+			kv.DelSpan(beats.Beyond(heartbeat.Prefix+key)),
 		),
 	}
 }
@@ -155,8 +158,8 @@ func (s *Session) takeTxn(reads *pb.TxnResponse, isFirst bool) *pb.TxnRequest {
 func (s *Session) keep(ctx context.Context) {
 	defer close(s.done)
 	// Nothing here waits for a check, so that the lease does not depend on the store. It does no harm in an old registry.
-	ctx = evenInDoubt(ctx)
-	key := nodeKey(s.node.Holder)
+	ctx = kv.EvenInDoubt(ctx)
+	key := schema.NodeKey(s.node.Holder)
 	var toldLengths []byte
 	tick := time.NewTicker(s.ttl / beatsPerLease)
 	defer tick.Stop()
@@ -167,17 +170,17 @@ func (s *Session) keep(ctx context.Context) {
 		case <-tick.C:
 		case <-s.wake:
 		}
-		beat := &pb.TxnRequest{Compare: when(present(key)), Success: do(heartbeat.Beat(key, s.ttl))}
+		beat := &pb.TxnRequest{Compare: kv.When(kv.Present(key)), Success: kv.Do(heartbeat.Beat(key, s.ttl))}
 		lengths := s.r.NodeLogs().ownLengths()
 		if lengths != nil && !bytes.Equal(lengths, toldLengths) {
-			beat.Success = append(beat.Success, put(logLengthsKey(s.node.Holder), lengths))
+			beat.Success = append(beat.Success, kv.Put(schema.LogLengthsKey(s.node.Holder), lengths))
 		}
 		v := s.revisions.Load()
 		if v != nil {
-			beat.Success = append(beat.Success, put(lastBeatKey(startKey(v.start)), nil))
+			beat.Success = append(beat.Success, kv.Put(lastBeatKey(schema.StartKey(v.start)), nil))
 		}
 		// The heartbeat is not sent in a batch, where it would queue behind the node's other work.
-		resp, err := s.r.txn(ctx, beat)
+		resp, err := s.r.Txn(ctx, beat)
 		if err == nil && !resp.Succeeded {
 			s.missingAt(resp.Header.Revision)
 		} else if err == nil {
@@ -190,12 +193,12 @@ func (s *Session) keep(ctx context.Context) {
 			continue
 		}
 		if err = s.take(ctx, false); err == nil {
-			s.r.log.Warn("this node's lease ran out, and it has taken a new one")
+			s.r.Logger().Warn("this node's lease ran out, and it has taken a new one")
 		} else if errors.Is(err, errBuildRetired) || errors.Is(err, actor.ErrTooNew) {
 			s.r.Disown(err)
 			return
 		} else if ctx.Err() == nil {
-			s.r.log.Error("this node has no lease", "error", err)
+			s.r.Logger().Error("this node has no lease", "error", err)
 			wait.Sleep(ctx, s.ttl/2)
 		}
 	}
@@ -222,19 +225,19 @@ func (s *Session) wakeKeep() {
 
 // announce rewrites the node's key if it is out of date, in such a way that a late copy cannot undo a later change.
 func (s *Session) announce(ctx context.Context) {
-	key := nodeKey(s.node.Holder)
+	key := schema.NodeKey(s.node.Holder)
 	wanted := s.node
 	wanted.Draining, wanted.Stopping = s.draining.Load(), s.stopping.Load()
 	if wanted == s.node {
 		return
 	}
 	// After an error, or if the lease is gone, the next heartbeat tries again.
-	resp, err := s.r.read(ctx, get(key))
-	for err == nil && one(resp, 0) != nil {
-		resp, err = s.r.txn(ctx, &pb.TxnRequest{
-			Compare: when(unchanged(key, one(resp, 0).ModRevision)),
-			Success: append(expectation(wanted), put(key, encodeJSON(wanted))),
-			Failure: do(get(key)),
+	resp, err := s.r.Read(ctx, kv.Get(key))
+	for err == nil && kv.One(resp, 0) != nil {
+		resp, err = s.r.Txn(ctx, &pb.TxnRequest{
+			Compare: kv.When(kv.Unchanged(key, kv.One(resp, 0).ModRevision)),
+			Success: append(expectation(wanted), kv.Put(key, kv.EncodeJSON(wanted))),
+			Failure: kv.Do(kv.Get(key)),
 		})
 		if resp.GetSucceeded() {
 			s.node.Draining, s.node.Stopping = wanted.Draining, wanted.Stopping
@@ -313,34 +316,34 @@ func (s *Session) Age() time.Duration {
 
 // ExpireLeases ends every node's lease at once, as a drill, and returns how many there were.
 func (ns Nodes) ExpireLeases(ctx context.Context) (int, error) {
-	nodes := prefixed(nodePrefix)
-	resp, err := ns.r.read(ctx, getSpan(nodes))
+	nodes := schema.Prefixed(schema.NodePrefix)
+	resp, err := ns.r.Read(ctx, kv.GetSpan(nodes))
 	if err != nil {
 		return 0, err
 	}
 	// A late copy of this must spare the leases that the nodes take next.
-	old := modified(nodes.from, pb.Compare_LESS, resp.Header.Revision+1)
-	old.RangeEnd = []byte(nodes.to)
-	_, err = ns.r.txn(ctx, &pb.TxnRequest{Compare: when(old), Success: do(delSpan(nodes))})
-	return len(all(resp, 0)), err
+	old := kv.Modified(nodes.From, pb.Compare_LESS, resp.Header.Revision+1)
+	old.RangeEnd = []byte(nodes.To)
+	_, err = ns.r.Txn(ctx, &pb.TxnRequest{Compare: kv.When(old), Success: kv.Do(kv.DelSpan(nodes))})
+	return len(kv.All(resp, 0)), err
 }
 
 // EndLease ends the lease of a node whose process has died. If the node lives after all, it takes a new one.
 func (ns Nodes) EndLease(ctx context.Context, h actor.Holder) error {
-	key := nodeKey(h)
-	resp, err := ns.r.read(ctx, get(key))
-	if err != nil || one(resp, 0) == nil {
+	key := schema.NodeKey(h)
+	resp, err := ns.r.Read(ctx, kv.Get(key))
+	if err != nil || kv.One(resp, 0) == nil {
 		return err
 	}
 	// A late copy of this must spare that new lease, which has the same key.
-	_, err = ns.r.txn(ctx, &pb.TxnRequest{Compare: when(unchanged(key, one(resp, 0).ModRevision)), Success: heartbeat.End(key)})
+	_, err = ns.r.Txn(ctx, &pb.TxnRequest{Compare: kv.When(kv.Unchanged(key, kv.One(resp, 0).ModRevision)), Success: heartbeat.End(key)})
 	return err
 }
 
 // HasLease reports whether some boot of a node has a lease.
 func (ns Nodes) HasLease(ctx context.Context, node string) (bool, error) {
-	resp, err := ns.r.read(ctx, getSpan(bootsOf(node)))
-	return err == nil && len(all(resp, 0)) > 0, err
+	resp, err := ns.r.Read(ctx, kv.GetSpan(schema.BootsOf(node)))
+	return err == nil && len(kv.All(resp, 0)) > 0, err
 }
 
 // Leave revokes the lease.
@@ -349,10 +352,22 @@ func (s *Session) Leave(ctx context.Context) error {
 	<-s.done
 	s.missingAt(math.MaxInt64)
 	// Writing the node's joined key keeps a late copy of take from bringing the lease back.
-	ops := append(heartbeat.End(nodeKey(s.node.Holder)), put(joinedPrefix+s.node.Node, nil))
+	ops := append(heartbeat.End(schema.NodeKey(s.node.Holder)), kv.Put(schema.JoinedPrefix+s.node.Node, nil))
 	if s.stopping.Load() {
 		ops = append(ops, noteStopped(s.node))
 	}
-	_, err := s.r.txn(ctx, &pb.TxnRequest{Success: ops})
+	_, err := s.r.Txn(ctx, &pb.TxnRequest{Success: ops})
 	return err
+}
+
+// Count returns how many nodes had a lease when Nodes.Watch last heard. It is zero if nothing watches them.
+func (ns Nodes) Count() int { return ns.r.NodeCount() }
+
+// Watch calls fn with all live nodes, sorted by name: once before it returns, and then
+// after changes until ctx ends. It does not go quiet behind a frozen member.
+func (ns Nodes) Watch(ctx context.Context, fn func([]actor.Node)) error {
+	return kv.Watch(ctx, ns.r.Client, schema.Prefixed(schema.NodePrefix), func(nodes []actor.Node) {
+		ns.r.SetNodeCount(len(nodes))
+		fn(nodes)
+	})
 }

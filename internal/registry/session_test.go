@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // joinInDoubt returns the session of a node that has lost touch with the registry, and whose check never ends.
@@ -23,32 +25,29 @@ func joinInDoubt(t *testing.T, addrs []string, ttl time.Duration) *Session {
 	check(r.CheckNowAndAfterLosingTouch(t.Context(), slowStore, slowStore))
 	s := must(r.Nodes().Join(t.Context(), actor.Node{Holder: ann}, ttl))
 	stuck.Store(true)
-	r.pool.contact.mu.Lock()
-	defer r.pool.contact.mu.Unlock()
-	r.pool.contact.losses++
-	r.pool.contact.wakeLocked()
+	r.LoseTouch()
 	return s
 }
 
 // A node that thaws has lost both its lease and its touch with the registry.
 func TestANewLeaseWaitsForNoCheckAgainstTheStore(t *testing.T) {
 	r, ctx := start(t)
-	s := joinInDoubt(t, r.pool.seeds, 5*time.Second)
-	writes := s.r.pool.unrecorded.all()
+	s := joinInDoubt(t, r.Addrs(), 5*time.Second)
+	writes := s.r.UnrecordedWrites()
 	must(r.Nodes().ExpireLeases(ctx))
 	eventually(t, "the node has a new lease", func() bool { return must(r.Nodes().HasLease(ctx, ann.Node)) })
 	eventually(t, "the node knows that", s.hasLease)
 	// Such a write, in an old registry, could hide one that the registry has lost.
-	equal(t, "the node's latest lasting writes", s.r.pool.unrecorded.all(), writes)
+	equal(t, "the node's latest lasting writes", s.r.UnrecordedWrites(), writes)
 }
 
 // The heartbeats that followed the announcement waited for the check too.
 func TestAnAnnouncementWaitsForNoCheckAgainstTheStore(t *testing.T) {
 	r, ctx := start(t)
-	s := joinInDoubt(t, r.pool.seeds, time.Hour)
+	s := joinInDoubt(t, r.Addrs(), time.Hour)
 	s.SetDraining(true)
 	eventually(t, "the node is listed as draining", func() bool {
-		return must(decodeJSON[actor.Node](one(must(r.read(ctx, get(nodeKey(ann)))), 0))).Draining
+		return must(kv.DecodeJSON[actor.Node](kv.One(must(r.Read(ctx, kv.Get(schema.NodeKey(ann)))), 0))).Draining
 	})
 }
 
@@ -59,11 +58,11 @@ func TestALateCopyOfANewLeaseDoesNotBringItBack(t *testing.T) {
 	<-s.done
 	expire(t, s)
 	for range 2 {
-		txn := s.takeTxn(must(r.read(ctx, s.takeReads()...)), false)
-		must(r.txn(ctx, txn))
+		txn := s.takeTxn(must(r.Read(ctx, s.takeReads()...)), false)
+		must(r.Txn(ctx, txn))
 		equal(t, "a lease after the first copy", must(r.Nodes().HasLease(ctx, ann.Node)), true)
 		expire(t, s)
-		must(r.txn(ctx, txn))
+		must(r.Txn(ctx, txn))
 		equal(t, "a lease after the late copy", must(r.Nodes().HasLease(ctx, ann.Node)), false)
 	}
 }

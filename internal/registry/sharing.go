@@ -7,19 +7,21 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
-// sharingOf returns how t is shared, given its key of sharingPrefix, which may be nil. The ready-made templates are for everybody at first.
-func sharingOf(t actor.Template, kv *mvccpb.KeyValue) (actor.Sharing, error) {
-	if kv == nil {
+// sharingOf returns how t is shared, given its key of SharingPrefix, which may be nil. The ready-made templates are for everybody at first.
+func sharingOf(t actor.Template, row *mvccpb.KeyValue) (actor.Sharing, error) {
+	if row == nil {
 		return actor.Sharing{Shared: t.Ready && !t.Replaced}, nil
 	}
-	return decodeJSON[actor.Sharing](kv)
+	return kv.DecodeJSON[actor.Sharing](row)
 }
 
 // Share sets how a template is shared. That stays with the name when it moves to a newer build.
 func (ts Templates) Share(ctx context.Context, name string, s actor.Sharing) (actor.Template, error) {
-	key := sharingPrefix + name
+	key := schema.SharingPrefix + name
 	for {
 		t, revision, err := ts.template(ctx, name)
 		if err != nil {
@@ -28,13 +30,13 @@ func (ts Templates) Share(ctx context.Context, name string, s actor.Sharing) (ac
 		if t.IsPrivate() || t.Replaced {
 			return t, actor.Errorf(actor.Conflict, "%q is a snapshot or an earlier build, which cannot be shared: make a template of it", name)
 		}
-		resp, err := ts.r.read(ctx, get(key))
+		resp, err := ts.r.Read(ctx, kv.Get(key))
 		if err != nil {
 			return t, err
 		}
 		resp, err = ts.r.txnForCall(ctx, &pb.TxnRequest{
-			Compare: when(unchanged(templatePrefix+name, revision), unchanged(key, one(resp, 0).GetModRevision())),
-			Success: do(put(key, encodeJSON(s))),
+			Compare: kv.When(kv.Unchanged(schema.TemplatePrefix+name, revision), kv.Unchanged(key, kv.One(resp, 0).GetModRevision())),
+			Success: kv.Do(kv.Put(key, kv.EncodeJSON(s))),
 		})
 		if err != nil {
 			return t, err
@@ -55,8 +57,8 @@ func (s Sharings) Of(t actor.Template) (actor.Sharing, error) { return sharingOf
 // Sharings reads them all. Only an admin adds to them, so they are few.
 func (ts Templates) Sharings(ctx context.Context) (Sharings, error) {
 	s := Sharings{}
-	return s, ts.r.eachAt(ctx, prefixed(sharingPrefix), 0, func(kv *mvccpb.KeyValue) error {
-		s[string(kv.Key[len(sharingPrefix):])] = kv
+	return s, ts.r.eachAt(ctx, schema.Prefixed(schema.SharingPrefix), 0, func(row *mvccpb.KeyValue) error {
+		s[string(row.Key[len(schema.SharingPrefix):])] = row
 		return nil
 	})
 }
@@ -65,7 +67,7 @@ func (ts Templates) Sharings(ctx context.Context) (Sharings, error) {
 // copy of it. stillThere is the condition for the write. accounts must have the template's owner. The error may be a *CopyNeeded.
 func (ts Templates) startingPoint(ctx context.Context, accounts Accounts, owner actor.Tenant,
 	named *mvccpb.KeyValue) (t actor.Template, stillThere *pb.Compare, err error) {
-	stillThere = unchanged(string(named.Key), named.ModRevision)
+	stillThere = kv.Unchanged(string(named.Key), named.ModRevision)
 	if t, err = decodeTemplate(named); err != nil {
 		return t, nil, err
 	}
@@ -75,11 +77,11 @@ func (ts Templates) startingPoint(ctx context.Context, accounts Accounts, owner 
 	if accounts.OfTemplate(t.Name).ID == owner.ID {
 		return t, stillThere, ts.r.checkSnapshot(ctx, t)
 	}
-	resp, err := ts.r.read(ctx, get(sharingPrefix+t.Name))
+	resp, err := ts.r.Read(ctx, kv.Get(schema.SharingPrefix+t.Name))
 	if err != nil {
 		return t, nil, err
 	}
-	sharing, err := sharingOf(t, one(resp, 0))
+	sharing, err := sharingOf(t, kv.One(resp, 0))
 	switch {
 	case err != nil:
 		return t, nil, err
@@ -98,7 +100,7 @@ func (ts Templates) startingPoint(ctx context.Context, accounts Accounts, owner 
 	}
 	t, err = decodeTemplate(state.template)
 	t.Name = needed.Source.Name // Templates.Of finds the copy from this name, as it finds an earlier build.
-	return t, unchanged(string(state.template.Key), state.template.ModRevision), err
+	return t, kv.Unchanged(string(state.template.Key), state.template.ModRevision), err
 }
 
 // ParentFor returns the template whose files a new one, called name, begins with if it asks for those of from.
@@ -108,16 +110,16 @@ func (ts Templates) ParentFor(ctx context.Context, name, from string, id actor.U
 	if err != nil {
 		return actor.Template{}, err
 	}
-	resp, err := ts.r.read(ctx, get(templatePrefix+from), get(ownerKey(id)))
+	resp, err := ts.r.Read(ctx, kv.Get(schema.TemplatePrefix+from), kv.Get(schema.OwnerKey(id)))
 	switch {
 	case err != nil:
 		return actor.Template{}, err
-	case one(resp, 0) == nil:
+	case kv.One(resp, 0) == nil:
 		return actor.Template{}, noTemplate(from)
-	case id != actor.UID{} && string(one(resp, 1).GetValue()) != from:
+	case id != actor.UID{} && string(kv.One(resp, 1).GetValue()) != from:
 		return actor.Template{}, actor.Errorf(actor.NotFound, "template %q has been replaced meanwhile: try again", from)
 	}
-	t, _, err := ts.startingPoint(ctx, accounts, accounts.OfTemplate(name).Tenant, one(resp, 0))
+	t, _, err := ts.startingPoint(ctx, accounts, accounts.OfTemplate(name).Tenant, kv.One(resp, 0))
 	return t, err
 }
 

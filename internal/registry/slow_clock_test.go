@@ -11,6 +11,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // revokedIDs is what a router has read from the registry. A router on a clock of its own cannot share the registry's client.
@@ -29,7 +31,7 @@ func TestARouterWithASlowClockRefusesARevokedToken(t *testing.T) {
 	must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
 	admin := token.Grant{Scope: token.ScopeAdmin}
 	revoked := must(admin.Child(token.ScopeAdmin, "", time.Now().Add(-48*time.Hour)))
-	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenPrefix+revoked.ID(), nil))}))
+	must(r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.Put(schema.TokenPrefix+revoked.ID(), nil))}))
 	check(r.Tokens().Revoke(ctx, revoked.ID()))
 
 	wantRefused := func(when string) {
@@ -47,7 +49,9 @@ func TestARouterWithASlowClockRefusesARevokedToken(t *testing.T) {
 		}
 	}
 	wantRefused("at first")
-	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenTimeKey, encodeJSON(machineTime{Machine: "other", Time: time.Now()})))}))
+	must(r.Txn(ctx, &pb.TxnRequest{
+		Success: kv.Do(kv.Put(schema.TokenTimeKey, kv.EncodeJSON(machineTime{Machine: "other", Time: time.Now()}))),
+	}))
 	check(r.Tokens().Put(ctx, Token{Grant: must(admin.Child(token.ScopeRead, "", time.Time{}))}))
 	wantRefused("once two machines agreed that it had expired")
 }

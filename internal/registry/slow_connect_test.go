@@ -20,7 +20,7 @@ type slowMember struct {
 
 func (m slowMember) Txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	time.Sleep(2200 * time.Millisecond)
-	return m.real.pool.txn(ctx, t)
+	return m.real.Pool().Txn(ctx, t)
 }
 
 func (slowMember) MemberList(context.Context, *pb.MemberListRequest) (*pb.MemberListResponse, error) {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -51,7 +53,7 @@ func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (act
 		ahead, s.Add = s.Add, nil
 	}
 	if s.Alive != (actor.Holder{}) {
-		ctx = withClaim(ctx) // A holder shows none of its steps until the catalog has it.
+		ctx = kv.WithClaim(ctx) // A holder shows none of its steps until the catalog has it.
 	}
 	for isFirst := true; ; isFirst = false {
 		txn := stepTxn(s, value, sealed)
@@ -65,8 +67,8 @@ func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (act
 		if resp.Succeeded {
 			return withEntries(s, storedAt(rec, resp.Header.Revision), resp)
 		}
-		stored := one(resp, 0)
-		goneHasLease := one(resp, 1) != nil
+		stored := kv.One(resp, 0)
+		goneHasLease := kv.One(resp, 1) != nil
 		switch {
 		case bytes.Equal(stored.GetValue(), value): // An earlier copy of the transaction succeeded.
 			return withEntries(s, storedAt(rec, stored.ModRevision), resp)
@@ -76,12 +78,12 @@ func (st Steps) apply(ctx context.Context, s ownership.Step, sealed LogKey) (act
 			return actor.Record{}, nil, actor.ErrFenced
 		case goneHasLease:
 			return actor.Record{}, nil, ErrAlive
-		case one(resp, 2).GetModRevision() != sealed.revision:
+		case kv.One(resp, 2).GetModRevision() != sealed.revision:
 			return actor.Record{}, nil, ErrLogChanged
 		}
-		if precedence := one(resp, 4); precedence != nil {
+		if precedence := kv.One(resp, 4); precedence != nil {
 			err = st.r.giveWay(ctx, precedence)
-		} else if aliveHasLease := one(resp, 3) != nil; aliveHasLease {
+		} else if aliveHasLease := kv.One(resp, 3) != nil; aliveHasLease {
 			err = st.r.Series().Check(ctx, s.Series)
 		} else {
 			err = st.awaitLease(ctx, s.Alive, resp.Header.Revision)
@@ -107,10 +109,10 @@ func (st Steps) complete(ctx context.Context, txn *pb.TxnRequest, s ownership.St
 	switch {
 	case s.ForkPlan != nil:
 		fork, err := forkTxn(s.Record, *s.ForkPlan, accounts)
-		txn.Success = append(txn.Success, nested(fork))
+		txn.Success = append(txn.Success, kv.Nested(fork))
 		return err
 	case s.NewFallback != nil && isFirst: // Most actors have no timers, and need no read.
-		txn.Compare = append(txn.Compare, absent(timersKey(s.Record.UID)), absent(fallbackTimersKey(s.Record.UID)))
+		txn.Compare = append(txn.Compare, kv.Absent(schema.TimersKey(s.Record.UID)), kv.Absent(schema.FallbackTimersKey(s.Record.UID)))
 	case s.NewFallback != nil:
 		return st.r.withNewFallback(ctx, txn, s)
 	}
@@ -120,8 +122,8 @@ func (st Steps) complete(ctx context.Context, txn *pb.TxnRequest, s ownership.St
 // unlessApplied returns the refusal of a step, or nil if its record has moved on. An earlier copy of the step may be the cause of both,
 // which its transaction then finds out.
 func (st Steps) unlessApplied(ctx context.Context, s ownership.Step, refusal error) error {
-	resp, err := st.r.read(ctx, get(recordKey(s.Record.ID)))
-	if err != nil || one(resp, 0).GetModRevision() != s.Record.Revision {
+	resp, err := st.r.Read(ctx, kv.Get(schema.RecordKey(s.Record.ID)))
+	if err != nil || kv.One(resp, 0).GetModRevision() != s.Record.Revision {
 		return err
 	}
 	return refusal
@@ -131,15 +133,15 @@ func (st Steps) unlessApplied(ctx context.Context, s ownership.Step, refusal err
 // and if those fail, so has the step. Until the step has happened nobody reads these ids, since the actor is held.
 func (st Steps) sendAfter(ctx context.Context, s ownership.Step, ids []actor.Entry, step *pb.TxnRequest) (*pb.TxnResponse, error) {
 	for page := range slices.Chunk(ids, entriesPerTxn) {
-		resp, err := st.r.txn(ctx, &pb.TxnRequest{Compare: step.Compare, Success: putEntries(s.Record.UID, page), Failure: step.Failure})
+		resp, err := st.r.Txn(ctx, &pb.TxnRequest{Compare: step.Compare, Success: putEntries(s.Record.UID, page), Failure: step.Failure})
 		if !resp.GetSucceeded() {
 			return resp, err
 		}
 	}
 	if s.ForkPlan != nil || s.Rebase != nil { // These use others' keys, which the batch key does not cover, so they are sent alone.
-		return st.r.txn(ctx, step)
+		return st.r.Txn(ctx, step)
 	}
-	return st.r.write(ctx, deletionKey(s.Record.ID), step)
+	return st.r.Write(ctx, schema.DeletionKey(s.Record.ID), step)
 }
 
 // stampOf hashes all of a step, since two steps that spend different request ids can write equal records.
@@ -147,8 +149,8 @@ func stampOf(s ownership.Step) stamp {
 	e := encoder{encodeRecord(s.Record, stamp{})}
 	e.Uint(uint64(s.Record.Revision))
 	e.Uint(uint64(s.Clear))
-	e.text(nodeKey(s.Alive))
-	e.text(nodeKey(s.Gone))
+	e.text(schema.NodeKey(s.Alive))
+	e.text(schema.NodeKey(s.Gone))
 	e.Len(len(s.Add))
 	for _, entry := range s.Add {
 		e.Bytes(encodeEntry(entry))
@@ -158,8 +160,8 @@ func stampOf(s ownership.Step) stamp {
 		e.Bytes(encodeGarbage(*s.Garbage))
 	}
 	if s.ForkPlan != nil {
-		e.Bytes(encodeJSON(s.ForkPlan.ForkTargets))
-		e.Bytes(encodeJSON(s.ForkPlan.Series))
+		e.Bytes(kv.EncodeJSON(s.ForkPlan.ForkTargets))
+		e.Bytes(kv.EncodeJSON(s.ForkPlan.Series))
 	}
 	sum := sha256.Sum256(e.Writer)
 	return stamp(sum[:])
@@ -169,49 +171,51 @@ func stampOf(s ownership.Step) stamp {
 // the record, the key of the Gone holder, the log key, the key of the Alive holder and that of a precedence.
 // Both branches end by reading the entries, if the step wants them.
 func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
-	key := recordKey(s.Record.ID)
+	key := schema.RecordKey(s.Record.ID)
 	uid := s.Record.UID
 	txn := &pb.TxnRequest{
-		Compare: when(unchanged(key, s.Record.Revision)),
-		Success: do(put(key, value)),
-		Failure: do(get(key), get(nodeKey(s.Gone)), get(logKey(sealed.Holder)), get(nodeKey(s.Alive)), get(precedenceKey(uid))),
+		Compare: kv.When(kv.Unchanged(key, s.Record.Revision)),
+		Success: kv.Do(kv.Put(key, value)),
+		Failure: kv.Do(kv.Get(key), kv.Get(schema.NodeKey(s.Gone)), kv.Get(schema.LogKey(sealed.Holder)), kv.Get(schema.NodeKey(s.Alive)),
+			kv.Get(schema.PrecedenceKey(uid))),
 	}
-	txn.Compare = append(txn.Compare, absent(precedenceKey(uid)))
+	txn.Compare = append(txn.Compare, kv.Absent(schema.PrecedenceKey(uid)))
 	if s.Series != (actor.Series{}) {
 		txn.Compare = append(txn.Compare, isCurrent(s.Series))
 	}
 	if s.Alive != (actor.Holder{}) {
-		txn.Compare = append(txn.Compare, present(nodeKey(s.Alive)))
+		txn.Compare = append(txn.Compare, kv.Present(schema.NodeKey(s.Alive)))
 	}
 	if s.Gone != (actor.Holder{}) {
-		txn.Compare = append(txn.Compare, absent(nodeKey(s.Gone)))
+		txn.Compare = append(txn.Compare, kv.Absent(schema.NodeKey(s.Gone)))
 	}
 	if sealed != (LogKey{}) {
 		txn.Compare = append(txn.Compare, sealed.unchanged())
 		// Another seal may have found an entry that no quorum had, and its step may have stopped after some pages.
-		txn.Success = append(txn.Success, delSpan(entriesOf(uid).beyond(entryKey(uid, s.Record.Seq))))
+		txn.Success = append(txn.Success, kv.DelSpan(schema.EntriesOf(uid).Beyond(schema.EntryKey(uid, s.Record.Seq))))
 	}
 	txn.Success = append(txn.Success, putEntries(uid, s.Add)...)
 	if s.Clear > 0 {
-		txn.Success = append(txn.Success, delSpan(span{entryKey(uid, 0), entryKey(uid, s.Clear+1)}))
+		txn.Success = append(txn.Success, kv.DelSpan(schema.Span{From: schema.EntryKey(uid, 0), To: schema.EntryKey(uid, s.Clear+1)}))
 	}
 	if s.Garbage != nil {
 		txn.Success = append(txn.Success, putGarbage(*s.Garbage, s.Record.Revision))
 	}
 	if s.LostPage != nil {
-		txn.Success = append(txn.Success, put(lostKey(uid, s.Record.LostPages-1), encodeLost(*s.LostPage)))
+		txn.Success = append(txn.Success, kv.Put(schema.LostKey(uid, s.Record.LostPages-1), encodeLost(*s.LostPage)))
 	}
 	if s.EarlierReboot != 0 {
-		txn.Success = append(txn.Success, put(rebootedKey(uid, s.EarlierReboot), []byte(be64(s.Record.Rollbacks))))
+		txn.Success = append(txn.Success, kv.Put(schema.RebootedKey(uid, s.EarlierReboot), []byte(schema.BigEndian(s.Record.Rollbacks))))
 	}
 	if s.CrashOutput != nil {
-		slot := crashOutputSlot(s.Record)
-		ours := crashOutputKey(s.Record)
-		txn.Success = append(txn.Success, delSpan(span{slot.from, ours}), put(ours, s.CrashOutput), delSpan(slot.beyond(ours)))
+		slot := schema.CrashOutputSlot(s.Record)
+		ours := schema.CrashOutputKey(s.Record)
+		txn.Success = append(txn.Success, kv.DelSpan(schema.Span{From: slot.From, To: ours}), kv.Put(ours, s.CrashOutput),
+			kv.DelSpan(slot.Beyond(ours)))
 	}
 	if s.WantEntries {
-		txn.Success = append(txn.Success, getSpan(entriesOf(uid)))
-		txn.Failure = append(txn.Failure, getSpan(entriesOf(uid)))
+		txn.Success = append(txn.Success, kv.GetSpan(schema.EntriesOf(uid)))
+		txn.Failure = append(txn.Failure, kv.GetSpan(schema.EntriesOf(uid)))
 	}
 	return txn
 }
@@ -220,9 +224,9 @@ func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
 func putEntries(uid actor.UID, entries []actor.Entry) []*pb.RequestOp {
 	puts := make([]*pb.RequestOp, len(entries))
 	for i, e := range entries {
-		puts[i] = put(entryKey(uid, e.Seq), encodeEntry(e))
+		puts[i] = kv.Put(schema.EntryKey(uid, e.Seq), encodeEntry(e))
 	}
-	return folded(puts)
+	return kv.Folded(puts)
 }
 
 // withEntries returns Apply's results, from the answer to stepTxn.
@@ -230,7 +234,7 @@ func withEntries(s ownership.Step, rec actor.Record, resp *pb.TxnResponse) (acto
 	if !s.WantEntries {
 		return rec, nil, nil
 	}
-	entries, err := decodeAll(all(resp, len(resp.Responses)-1), decodeEntry)
+	entries, err := kv.DecodeAll(kv.All(resp, len(resp.Responses)-1), decodeEntry)
 	for i, e := range entries {
 		entries[i].Undone = e.Undone || e.Seq <= rec.Settled
 	}
@@ -241,14 +245,14 @@ func withEntries(s ownership.Step, rec actor.Record, resp *pb.TxnResponse) (acto
 // It waits while that lease is missing. Concurrent calls share reads. The error is actor.ErrFenced or ctx's.
 func (st Steps) Confirm(ctx context.Context, rec actor.Record) error {
 	for {
-		resp, err := st.r.read(ctx, get(recordKey(rec.ID)), get(nodeKey(rec.Holder)))
+		resp, err := st.r.Read(ctx, kv.Get(schema.RecordKey(rec.ID)), kv.Get(schema.NodeKey(rec.Holder)))
 		if err != nil {
 			return err
 		}
-		if one(resp, 0) == nil {
+		if kv.One(resp, 0) == nil {
 			return actor.ErrDeleted
 		}
-		current, err := decodeRecord(one(resp, 0))
+		current, err := decodeRecord(kv.One(resp, 0))
 		if err != nil {
 			return err
 		}
@@ -256,7 +260,7 @@ func (st Steps) Confirm(ctx context.Context, rec actor.Record) error {
 		if !sameFence || !current.Held() || current.Holder != rec.Holder {
 			return actor.ErrFenced
 		}
-		if holderHasLease := one(resp, 1) != nil; holderHasLease {
+		if holderHasLease := kv.One(resp, 1) != nil; holderHasLease {
 			return nil
 		}
 		if err := st.awaitLease(ctx, rec.Holder, resp.Header.Revision); err != nil {
@@ -267,7 +271,7 @@ func (st Steps) Confirm(ctx context.Context, rec actor.Record) error {
 
 // NextRound returns a channel that is closed when this node's streams should next call Confirm. It confirms nothing.
 // Streams that wait for it share one read, and cannot swamp the registry. See package rounds.
-func (st Steps) NextRound() <-chan struct{} { return st.r.pool.pacer.Next() }
+func (st Steps) NextRound() <-chan struct{} { return st.r.Pool().NextRound() }
 
 // awaitLease gives h, which had no lease at revision, a moment to take one.
 func (st Steps) awaitLease(ctx context.Context, h actor.Holder, revision int64) error {

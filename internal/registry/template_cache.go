@@ -6,6 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // These bound the cache of templates, since snapshots come and go without end, and one may take megabytes. They are judgements.
@@ -16,7 +17,7 @@ const (
 
 // templateCache has the templates that were used last.
 type templateCache struct {
-	*lru.Cache[family, cachedTemplate]
+	*lru.Cache[schema.Family, cachedTemplate]
 	bytes atomic.Int64
 }
 
@@ -28,7 +29,7 @@ type cachedTemplate struct {
 func newTemplateCache() *templateCache {
 	c := new(templateCache)
 	// NewWithEvict fails only for a size below 1.
-	c.Cache, _ = lru.NewWithEvict(cachedTemplates, func(_ family, t cachedTemplate) { c.bytes.Add(-t.bytes) })
+	c.Cache, _ = lru.NewWithEvict(cachedTemplates, func(_ schema.Family, t cachedTemplate) { c.bytes.Add(-t.bytes) })
 	return c
 }
 
@@ -36,7 +37,7 @@ func newTemplateCache() *templateCache {
 func (c *templateCache) keep(t actor.Template, stored int) {
 	words := cap(t.Command) + cap(t.Env) + cap(t.AllowEgress)
 	entry := cachedTemplate{t, int64(stored + 16*words)}
-	if had, _ := c.ContainsOrAdd(familyOf(t.UID), entry); had {
+	if had, _ := c.ContainsOrAdd(schema.FamilyOf(t.UID), entry); had {
 		return
 	}
 	c.bytes.Add(entry.bytes)

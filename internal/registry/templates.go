@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // storedTemplate is the stored form of an actor.Template, whose own JSON hides some fields from users.
@@ -45,7 +47,7 @@ func (t storedTemplate) mayHoldAnImport() bool {
 }
 
 func encodeTemplate(t actor.Template) []byte {
-	return encodeJSON(storedTemplate{
+	return kv.EncodeJSON(storedTemplate{
 		Name:    t.Name,
 		Spec:    t.Spec,
 		UID:     t.UID,
@@ -69,8 +71,8 @@ func encodeTemplate(t actor.Template) []byte {
 	})
 }
 
-func decodeTemplate(kv *mvccpb.KeyValue) (actor.Template, error) {
-	t, err := decodeJSON[storedTemplate](kv)
+func decodeTemplate(row *mvccpb.KeyValue) (actor.Template, error) {
+	t, err := kv.DecodeJSON[storedTemplate](row)
 	return actor.Template{
 		Name:     t.Name,
 		Spec:     t.Spec,
@@ -139,16 +141,16 @@ func (ts Templates) BeginReplacement(ctx context.Context, name string, by actor.
 		return actor.UID{}, ts.r.AwaitOutcome(ctx, refusal)
 	}
 	for {
-		uid := newTemplateUID()
-		resp, err := ts.r.txn(ctx, &pb.TxnRequest{
-			Compare: when(absent(familyKey(uid))),
-			Success: do(put(familyKey(uid), nil), put(buildKey(uid), encodeJSON(build{uid, by}))),
-			Failure: do(get(buildKey(uid))),
+		uid := schema.NewTemplateUID()
+		resp, err := ts.r.Txn(ctx, &pb.TxnRequest{
+			Compare: kv.When(kv.Absent(schema.FamilyKey(uid))),
+			Success: kv.Do(kv.Put(schema.FamilyKey(uid), nil), kv.Put(schema.BuildKey(uid), kv.EncodeJSON(build{uid, by}))),
+			Failure: kv.Do(kv.Get(schema.BuildKey(uid))),
 		})
 		if err != nil {
 			return actor.UID{}, err
 		}
-		if resp.Succeeded || one(resp, 0) != nil { // This copy of the transaction succeeded, or an earlier one did.
+		if resp.Succeeded || kv.One(resp, 0) != nil { // This copy of the transaction succeeded, or an earlier one did.
 			return uid, nil
 		}
 	}
@@ -165,7 +167,7 @@ func (ts Templates) holderOfName(ctx context.Context, name string,
 		if refusal = cmp.Or(old.CheckReplaceable(), mayReplace(old)); refusal != nil || err != nil {
 			return old, refusal, nil
 		}
-		if err = ts.r.Tenants().CheckSameOwner(ctx, name, formerName(name, familyOf(old.UID))); actor.CodeOf(err) == actor.Conflict {
+		if err = ts.r.Tenants().CheckSameOwner(ctx, name, formerName(name, schema.FamilyOf(old.UID))); actor.CodeOf(err) == actor.Conflict {
 			return old, err, nil
 		}
 		return old, nil, err
@@ -213,7 +215,7 @@ func (b *Built) puts() ([]*pb.RequestOp, error) {
 		return nil, err
 	}
 	t.Stored, t.Counted = counted.Total(), encodeCounted(counted)
-	ops := do(del(buildKey(t.UID)))
+	ops := kv.Do(kv.Del(schema.BuildKey(t.UID)))
 	if b.Parent.UID != (actor.UID{}) {
 		// While the parent exists, so do its packs. From this step on, the pin keeps those that are shared.
 		shared, err := newPin(t.Root.Pack, b.Packs.IDs())
@@ -221,7 +223,7 @@ func (b *Built) puts() ([]*pb.RequestOp, error) {
 			return nil, err
 		}
 		t.Origin = actor.Origin{Pin: shared.id}
-		ops = append(ops, folded(shared.puts())...)
+		ops = append(ops, kv.Folded(shared.puts())...)
 	}
 	ops = append(ops, putTemplate(*t)...)
 	if len(b.Dropped) > 0 {
@@ -238,14 +240,14 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 	hasParent := parent != actor.UID{}
 	conditions := whileTenantLasts(ctx)
 	if hasParent {
-		conditions = append(conditions, present(ownerKey(parent)))
+		conditions = append(conditions, kv.Present(schema.OwnerKey(parent)))
 	}
 	var notes []*pb.RequestOp
 	if first.E2BBuild != "" {
-		conditions = append(conditions, absent(givenUpKey(first.E2BBuild)))
-		notes = do(notePublished(first.E2BBuild))
+		conditions = append(conditions, kv.Absent(givenUpKey(first.E2BBuild)))
+		notes = kv.Do(notePublished(first.E2BBuild))
 	}
-	reads := do(get(ownerKey(first.UID)), get(ownerKey(parent)), get(givenUpKey(first.E2BBuild)))
+	reads := kv.Do(kv.Get(schema.OwnerKey(first.UID)), kv.Get(schema.OwnerKey(parent)), kv.Get(givenUpKey(first.E2BBuild)))
 	var puts [][]*pb.RequestOp
 	for i := range all {
 		if i > 0 {
@@ -256,8 +258,8 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 			return err
 		}
 		puts = append(puts, ops)
-		conditions = append(conditions, present(buildKey(all[i].Template.UID)))
-		reads = append(reads, get(buildKey(all[i].Template.UID)))
+		conditions = append(conditions, kv.Present(schema.BuildKey(all[i].Template.UID)))
+		reads = append(reads, kv.Get(schema.BuildKey(all[i].Template.UID)))
 	}
 	var tried []actor.UID // tried has the templates that the last attempt was to replace.
 	for {
@@ -272,14 +274,14 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 			if refusal != nil || old.UID == b.Template.UID {
 				return ts.refusePublication(ctx, first.UID, refusal)
 			}
-			nameIsFree, freeName := when(absent(templatePrefix+b.Template.Name)), do()
+			nameIsFree, freeName := kv.When(kv.Absent(schema.TemplatePrefix+b.Template.Name)), kv.Do()
 			if old.Name != "" {
 				nameIsFree, freeName = giveUpName(old)
 				replaced = append(replaced, old.UID)
-				former = formerName(old.Name, familyOf(old.UID))
+				former = formerName(old.Name, schema.FamilyOf(old.UID))
 			}
 			txn.Compare = append(txn.Compare, nameIsFree...)
-			txn.Success = append(txn.Success, nested(&pb.TxnRequest{Success: slices.Concat(puts[i], freeName)}))
+			txn.Success = append(txn.Success, kv.Nested(&pb.TxnRequest{Success: slices.Concat(puts[i], freeName)}))
 		}
 		if former != "" && slices.Equal(replaced, tried) { // They still have their names, so the attempt failed for a former name.
 			return ts.refusePublication(ctx, first.UID, nameTaken(former))
@@ -288,20 +290,20 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 			return ts.refusePublication(ctx, first.UID, actor.Errorf(actor.TooLarge, "these templates, and any that they replace, would take "+
 				"%d KiB of the registry, and one call may take %d: give fewer tags at a time", size>>10, maxForkBytes>>10))
 		}
-		resp, err := ts.r.txn(ctx, txn)
+		resp, err := ts.r.Txn(ctx, txn)
 		if err != nil {
 			return err
 		}
-		if resp.Succeeded || one(resp, 0) != nil { // This copy of the transaction succeeded, or an earlier one did.
+		if resp.Succeeded || kv.One(resp, 0) != nil { // This copy of the transaction succeeded, or an earlier one did.
 			return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 		}
 		for i := range all {
-			if one(resp, 2) != nil || one(resp, 3+i) == nil {
+			if kv.One(resp, 2) != nil || kv.One(resp, 3+i) == nil {
 				return actor.Errorf(actor.Conflict,
 					"the build of template %q was given up, because its node lost touch with the registry: try again", first.Name)
 			}
 		}
-		if hasParent && one(resp, 1) == nil {
+		if hasParent && kv.One(resp, 1) == nil {
 			gone := actor.Errorf(actor.Conflict, "the template that %q is made from has been deleted", first.Name)
 			return ts.refusePublication(ctx, first.UID, gone)
 		}
@@ -316,12 +318,12 @@ func (ts Templates) PublishAll(ctx context.Context, all []Built) error {
 // It returns nil if such a copy has succeeded already.
 func (ts Templates) refusePublication(ctx context.Context, uid actor.UID, refusal error) error {
 	txn := abortTxn(uid)
-	txn.Failure = do(get(ownerKey(uid)))
-	resp, err := ts.r.txn(ctx, txn)
+	txn.Failure = kv.Do(kv.Get(schema.OwnerKey(uid)))
+	resp, err := ts.r.Txn(ctx, txn)
 	if err != nil {
 		return err
 	}
-	if !resp.Succeeded && one(resp, 0) != nil {
+	if !resp.Succeeded && kv.One(resp, 0) != nil {
 		return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 	}
 	return ts.r.AwaitOutcome(ctx, refusal)
@@ -330,19 +332,19 @@ func (ts Templates) refusePublication(ctx context.Context, uid actor.UID, refusa
 // Abort leaves Garbage for all the packs of an unpublished template, which are of fence 1.
 // It does nothing to a published one.
 func (ts Templates) Abort(ctx context.Context, uid actor.UID) error {
-	_, err := ts.r.txn(ctx, abortTxn(uid))
+	_, err := ts.r.Txn(ctx, abortTxn(uid))
 	return err
 }
 
 func abortTxn(uid actor.UID) *pb.TxnRequest {
 	g := actor.Garbage{Owner: uid, Orphans: actor.PackID{Owner: uid, Fence: actor.TemplateFence}}
-	return &pb.TxnRequest{Compare: when(present(buildKey(uid))), Success: do(del(buildKey(uid)), putGarbage(g, 0))}
+	return &pb.TxnRequest{Compare: kv.When(kv.Present(schema.BuildKey(uid))), Success: kv.Do(kv.Del(schema.BuildKey(uid)), putGarbage(g, 0))}
 }
 
 // Of returns an actor's template, from a cache that cannot confuse it with an older one of the same name.
 // It is NotFound only if the actor has been deleted, or has had another template since rec.
 func (ts Templates) Of(ctx context.Context, rec actor.Record) (actor.Template, error) {
-	if cached, ok := ts.r.templates.Get(familyOf(rec.TemplateFamily())); ok {
+	if cached, ok := ts.r.templates.Get(schema.FamilyOf(rec.TemplateFamily())); ok {
 		return cached.Template, nil
 	}
 	return ts.read(ctx, rec)
@@ -350,18 +352,18 @@ func (ts Templates) Of(ctx context.Context, rec actor.Record) (actor.Template, e
 
 // read is Of, without the cache.
 func (ts Templates) read(ctx context.Context, rec actor.Record) (actor.Template, error) {
-	f := familyOf(rec.TemplateFamily())
-	resp, err := ts.r.read(ctx, get(templatePrefix+rec.Template), get(templatePrefix+formerName(rec.Template, f)))
+	f := schema.FamilyOf(rec.TemplateFamily())
+	resp, err := ts.r.Read(ctx, kv.Get(schema.TemplatePrefix+rec.Template), kv.Get(schema.TemplatePrefix+formerName(rec.Template, f)))
 	if err != nil {
 		return actor.Template{}, err
 	}
-	for _, kv := range slices.Concat(all(resp, 0), all(resp, 1)) {
-		t, err := decodeTemplate(kv)
+	for _, row := range slices.Concat(kv.All(resp, 0), kv.All(resp, 1)) {
+		t, err := decodeTemplate(row)
 		if err != nil {
 			return t, err
 		}
-		if familyOf(t.UID) == f {
-			ts.r.templates.keep(t, len(kv.Value))
+		if schema.FamilyOf(t.UID) == f {
+			ts.r.templates.keep(t, len(row.Value))
 			return t, nil
 		}
 	}
@@ -375,46 +377,46 @@ func (ts Templates) Get(ctx context.Context, name string) (actor.Template, error
 }
 
 func (ts Templates) template(ctx context.Context, name string) (t actor.Template, revision int64, err error) {
-	resp, err := ts.r.read(ctx, get(templatePrefix+name))
+	resp, err := ts.r.Read(ctx, kv.Get(schema.TemplatePrefix+name))
 	if err != nil {
 		return t, 0, err
 	}
-	kv := one(resp, 0)
-	if kv == nil {
+	row := kv.One(resp, 0)
+	if row == nil {
 		return t, 0, noTemplate(name)
 	}
-	t, err = decodeTemplate(kv)
-	return t, kv.ModRevision, err
+	t, err = decodeTemplate(row)
+	return t, row.ModRevision, err
 }
 
 // List returns all the templates, sorted by name.
 func (ts Templates) List(ctx context.Context) ([]actor.Template, error) {
-	resp, err := ts.r.read(ctx, getSpan(prefixed(templatePrefix)))
+	resp, err := ts.r.Read(ctx, kv.GetSpan(schema.Prefixed(schema.TemplatePrefix)))
 	if err != nil {
 		return nil, err
 	}
-	return decodeAll(all(resp, 0), decodeTemplate)
+	return kv.DecodeAll(kv.All(resp, 0), decodeTemplate)
 }
 
 // ListAfter returns the next few templates whose names have a prefix and follow after, and whether there are more.
 func (ts Templates) ListAfter(ctx context.Context, prefix, after string) (some []actor.Template, more bool, err error) {
 	const perPage = 1000
-	s := prefixed(templatePrefix + prefix)
-	s.from = max(s.from, s.beyond(templatePrefix+after).from)
-	if s.from >= s.to {
+	s := schema.Prefixed(schema.TemplatePrefix + prefix)
+	s.From = max(s.From, s.Beyond(schema.TemplatePrefix+after).From)
+	if s.From >= s.To {
 		return nil, false, nil
 	}
-	kvs, more, err := ts.r.pageWithin(ctx, s, perPage, pageBytes)
+	kvs, more, err := ts.r.PageWithin(ctx, s, perPage, kv.PageBytes)
 	if err != nil {
 		return nil, false, err
 	}
-	some, err = decodeAll(kvs, decodeTemplate)
+	some, err = kv.DecodeAll(kvs, decodeTemplate)
 	return some, more, err
 }
 
 // Any reports whether the registry has been used, since no actor is without a template.
 func (ts Templates) Any(ctx context.Context) (bool, error) {
-	found, _, err := ts.r.page(ctx, prefixed(templatePrefix), 1)
+	found, _, err := ts.r.Page(ctx, schema.Prefixed(schema.TemplatePrefix), 1)
 	return len(found) > 0, err
 }
 
@@ -431,33 +433,33 @@ func (ts Templates) Delete(ctx context.Context, name string) error {
 	if err := ts.r.checkSnapshot(ctx, t); err != nil {
 		return err
 	}
-	key := templatePrefix + name
+	key := schema.TemplatePrefix + name
 	for {
 		unused, notes, err := ts.unused(ctx, t)
 		if err != nil {
 			return err
 		}
 		resp, err := ts.r.txnForCall(ctx, &pb.TxnRequest{
-			Compare: append(unused, unchanged(key, revision)),
+			Compare: append(unused, kv.Unchanged(key, revision)),
 			Success: append(notes, deleteTemplate(t, revision)...),
-			Failure: do(touchIfUnchanged(key, revision), get(key), get(ownerKey(t.UID))),
+			Failure: kv.Do(touchIfUnchanged(key, revision), kv.Get(key), kv.Get(schema.OwnerKey(t.UID))),
 		})
 		if err != nil {
 			return err
 		}
-		if resp.Succeeded || one(resp, 2) == nil {
+		if resp.Succeeded || kv.One(resp, 2) == nil {
 			return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
 		}
-		if string(one(resp, 2).Value) != name {
+		if string(kv.One(resp, 2).Value) != name {
 			return ts.Delete(ctx, name) // Another template has taken the name, so all that was read is of the wrong one.
 		}
-		revision = one(resp, 1).GetModRevision()
+		revision = kv.One(resp, 1).GetModRevision()
 	}
 }
 
 // touchIfUnchanged is for a deletion that fails. Without a new revision, a late copy could succeed after the caller has got Conflict.
 func touchIfUnchanged(key string, revision int64) *pb.RequestOp {
-	return nested(&pb.TxnRequest{Compare: when(unchanged(key, revision)), Success: do(touch(key))})
+	return kv.Nested(&pb.TxnRequest{Compare: kv.When(kv.Unchanged(key, revision)), Success: kv.Do(kv.Touch(key))})
 }
 
 // deleteTemplate returns the operations that delete t, which was read at revision.
@@ -466,14 +468,17 @@ func deleteTemplate(t actor.Template, revision int64) []*pb.RequestOp {
 	if t.Root.Pack.Owner == t.UID {
 		g.Lent = t.Root.Pack // Snapshots may have pinned its packs, and they outlive it.
 	}
-	deletions := do(del(templatePrefix+t.Name), del(ownerKey(t.UID)), del(replacedKey(t.UID)))
-	deletions = append(deletions, del(stepUsePrefix+t.Name), del(sharingPrefix+t.Name), del(outlivedKey(t.Name)))
-	goneIfRebuilt := nested(&pb.TxnRequest{Compare: when(valueIs(familyKey(t.UID), rebuiltFamily)), Success: do(put(goneKey(t.UID), nil))})
-	return slices.Concat(deletions, do(putGarbage(g, revision), goneIfRebuilt), releasePin(t.Origin, t.UID))
+	deletions := kv.Do(kv.Del(schema.TemplatePrefix+t.Name), kv.Del(schema.OwnerKey(t.UID)), kv.Del(schema.ReplacedKey(t.UID)))
+	deletions = append(deletions, kv.Del(schema.StepUsePrefix+t.Name), kv.Del(schema.SharingPrefix+t.Name), kv.Del(schema.OutlivedKey(t.Name)))
+	goneIfRebuilt := kv.Nested(&pb.TxnRequest{
+		Compare: kv.When(kv.ValueIs(schema.FamilyKey(t.UID), schema.RebuiltFamily)),
+		Success: kv.Do(kv.Put(schema.GoneKey(t.UID), nil)),
+	})
+	return slices.Concat(deletions, kv.Do(putGarbage(g, revision), goneIfRebuilt), releasePin(t.Origin, t.UID))
 }
 
 // DeleteAll deletes templates that are no snapshots, unless they have lost their names already. If an actor uses one, it is Conflict,
-// and none is deleted. More than maxBatch take several steps, and an actor that is made between those makes it Unconfirmed.
+// and none is deleted. More than kv.MaxBatch take several steps, and an actor that is made between those makes it Unconfirmed.
 func (ts Templates) DeleteAll(ctx context.Context, templates []actor.Template) error {
 	for before := -1; ; {
 		txn := &pb.TxnRequest{}
@@ -490,10 +495,10 @@ func (ts Templates) DeleteAll(ctx context.Context, templates []actor.Template) e
 			unused, notes, err := ts.unused(ctx, t)
 			refusal = cmp.Or(refusal, err)
 			left = append(left, t)
-			if len(left) <= maxBatch {
-				key := templatePrefix + t.Name
-				txn.Compare = slices.Concat(txn.Compare, when(unchanged(key, revision)), unused)
-				txn.Success = append(txn.Success, nested(&pb.TxnRequest{Success: append(notes, deleteTemplate(t, revision)...)}))
+			if len(left) <= kv.MaxBatch {
+				key := schema.TemplatePrefix + t.Name
+				txn.Compare = slices.Concat(txn.Compare, kv.When(kv.Unchanged(key, revision)), unused)
+				txn.Success = append(txn.Success, kv.Nested(&pb.TxnRequest{Success: append(notes, deleteTemplate(t, revision)...)}))
 				txn.Failure = append(txn.Failure, touchIfUnchanged(key, revision))
 			}
 		}

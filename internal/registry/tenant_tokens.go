@@ -8,15 +8,17 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // maxTenantTokens is how many tokens that have not expired a tenant may have, so that it cannot fill the registry. It is a judgement.
 const maxTenantTokens = 100_000
 
 // unexpiredTokensOf returns the part of a tenant's index that has the tokens which have not expired.
-func unexpiredTokensOf(tenantID string) span {
-	index := prefixed(tenantTokenPrefix + tenantID)
-	return span{index.from + token.ExpiryHorizon(time.Now()), index.to}
+func unexpiredTokensOf(tenantID string) schema.Span {
+	index := schema.Prefixed(schema.TenantTokenPrefix + tenantID)
+	return schema.Span{From: index.From + token.ExpiryHorizon(time.Now()), To: index.To}
 }
 
 // indexForTenant returns the writes that add a token to its tenant's index, if it has a tenant.
@@ -25,7 +27,7 @@ func (ts Tokens) indexForTenant(ctx context.Context, g token.Grant) ([]*pb.Reque
 		return nil, nil
 	}
 	if !isAdmins(ctx) {
-		resp, err := ts.r.run(ctx, countOf(unexpiredTokensOf(g.TenantID)))
+		resp, err := ts.r.Run(ctx, countOf(unexpiredTokensOf(g.TenantID)))
 		if err != nil {
 			return nil, err
 		}
@@ -34,24 +36,24 @@ func (ts Tokens) indexForTenant(ctx context.Context, g token.Grant) ([]*pb.Reque
 				"tenant %q has made %d tokens that have not expired: give tokens a ttl", g.Tenant, maxTenantTokens)
 		}
 	}
-	index := tenantTokenPrefix + g.TenantID
-	return do(delSpan(span{index, index + token.ForgetHorizon(time.Now())}), put(index+g.ID(), nil)), nil
+	index := schema.TenantTokenPrefix + g.TenantID
+	return kv.Do(kv.DelSpan(schema.Span{From: index, To: index + token.ForgetHorizon(time.Now())}), kv.Put(index+g.ID(), nil)), nil
 }
 
 // ListOfTenant looks at up to limit of a tenant's tokens, and returns those that have not been revoked by their own ids.
 // next is where to go on, or is empty at the end.
 func (ts Tokens) ListOfTenant(ctx context.Context, tenantID, after string, limit int) (tokens []Token, next string, err error) {
-	index := tenantTokenPrefix + tenantID
+	index := schema.TenantTokenPrefix + tenantID
 	rest := unexpiredTokensOf(tenantID)
-	rest.from = max(rest.from, rest.beyond(index+after).from)
-	kvs, more, err := ts.r.page(ctx, rest, limit)
+	rest.From = max(rest.From, rest.Beyond(index+after).From)
+	kvs, more, err := ts.r.Page(ctx, rest, limit)
 	if err != nil {
 		return nil, "", err
 	}
 	var keys []string
-	for _, kv := range kvs {
-		id := string(kv.Key[len(index):])
-		keys = append(keys, tokenPrefix+id)
+	for _, row := range kvs {
+		id := string(row.Key[len(index):])
+		keys = append(keys, schema.TokenPrefix+id)
 		if more {
 			next = id
 		}
@@ -59,19 +61,19 @@ func (ts Tokens) ListOfTenant(ctx context.Context, tenantID, after string, limit
 	if kvs, err = ts.r.readKeys(ctx, keys); err != nil {
 		return nil, "", err
 	}
-	tokens, err = decodeAll(kvs, decodeJSON[Token])
+	tokens, err = kv.DecodeAll(kvs, kv.DecodeJSON[Token])
 	return tokens, next, err
 }
 
 // CheckMadeFrom refuses a token that is neither g nor made from it. It accepts any token of g's tenant that has been revoked.
 func (ts Tokens) CheckMadeFrom(ctx context.Context, g token.Grant, id string) error {
-	resp, err := ts.r.read(ctx, get(tenantTokenPrefix+g.TenantID+id), get(tokenPrefix+id))
+	resp, err := ts.r.Read(ctx, kv.Get(schema.TenantTokenPrefix+g.TenantID+id), kv.Get(schema.TokenPrefix+id))
 	if err != nil {
 		return err
 	}
-	isOurs := one(resp, 0) != nil
-	if stored := one(resp, 1); stored != nil {
-		t, err := decodeJSON[Token](stored)
+	isOurs := kv.One(resp, 0) != nil
+	if stored := kv.One(resp, 1); stored != nil {
+		t, err := kv.DecodeJSON[Token](stored)
 		if err != nil {
 			return err
 		}
@@ -93,9 +95,9 @@ func (ss Secrets) checkTenantHasRoom(ctx context.Context) error {
 		return nil
 	}
 	ofOwners := func(kind string) *pb.RequestOp {
-		return countOf(prefixed(secretPrefix + kind + actor.Tenant{Name: g.Tenant}.Prefix()))
+		return countOf(schema.Prefixed(schema.SecretPrefix + kind + actor.Tenant{Name: g.Tenant}.Prefix()))
 	}
-	resp, err := ss.r.run(ctx, ofOwners("prefix:"), ofOwners(actor.ActorOwnerPrefix))
+	resp, err := ss.r.Run(ctx, ofOwners("prefix:"), ofOwners(actor.ActorOwnerPrefix))
 	if err == nil && counted(resp, 0)+counted(resp, 1) >= maxTenantSecrets {
 		return actor.Errorf(actor.OverQuota, "tenant %q has %d secrets, which is the limit: delete one first", g.Tenant, maxTenantSecrets)
 	}

@@ -16,6 +16,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -56,7 +58,7 @@ func noTenant(name string) error {
 
 // Watch keeps Known up to date until ctx ends.
 func (ts Tenants) Watch(ctx context.Context) error {
-	return watch(ctx, ts.r, prefixed(tenantPrefix), func(list []Account) {
+	return kv.Watch(ctx, ts.r.Client, schema.Prefixed(schema.TenantPrefix), func(list []Account) {
 		known := make(Accounts, len(list))
 		for _, a := range list {
 			known[a.Name] = a
@@ -97,13 +99,13 @@ func (ts Tenants) Owning(ctx context.Context, ids ...actor.ID) (Accounts, error)
 	slices.Sort(names)
 	var keys []string
 	for _, name := range slices.Compact(names) {
-		keys = append(keys, tenantPrefix+name)
+		keys = append(keys, schema.TenantPrefix+name)
 	}
 	kvs, err := ts.r.readKeys(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
-	list, err := decodeAll(kvs, decodeJSON[Account])
+	list, err := kv.DecodeAll(kvs, kv.DecodeJSON[Account])
 	accounts := Accounts{}
 	for _, a := range list {
 		accounts[a.Name] = a
@@ -128,7 +130,7 @@ func checkStillIs(caller actor.Tenant, now Account) error {
 // whileTenantLasts returns the conditions under which the caller's tenant, if it has one, has not been deleted.
 func whileTenantLasts(ctx context.Context) []*pb.Compare {
 	if id := tenantOfCall(ctx).ID; id != "" {
-		return when(absent(revokedPrefix + id))
+		return kv.When(kv.Absent(schema.RevokedPrefix + id))
 	}
 	return nil
 }
@@ -153,17 +155,17 @@ func (ts Tenants) CheckSameOwner(ctx context.Context, template, derived string) 
 
 // readKeys returns those of some keys that exist, in the same order.
 func (r *Registry) readKeys(ctx context.Context, keys []string) (kvs []*mvccpb.KeyValue, _ error) {
-	for some := range slices.Chunk(keys, maxBatch) {
+	for some := range slices.Chunk(keys, kv.MaxBatch) {
 		var gets []*pb.RequestOp
 		for _, key := range some {
-			gets = append(gets, get(key))
+			gets = append(gets, kv.Get(key))
 		}
-		resp, err := r.read(ctx, gets...)
+		resp, err := r.Read(ctx, gets...)
 		if err != nil {
 			return nil, err
 		}
 		for i := range some {
-			kvs = append(kvs, all(resp, i)...)
+			kvs = append(kvs, kv.All(resp, i)...)
 		}
 	}
 	return kvs, nil
@@ -171,12 +173,12 @@ func (r *Registry) readKeys(ctx context.Context, keys []string) (kvs []*mvccpb.K
 
 // Get returns a tenant's account, or the admins' if name is empty.
 func (ts Tenants) Get(ctx context.Context, name string) (Account, error) {
-	resp, err := ts.r.read(ctx, get(tenantPrefix+name))
+	resp, err := ts.r.Read(ctx, kv.Get(schema.TenantPrefix+name))
 	switch {
 	case err != nil:
 		return Account{}, err
-	case one(resp, 0) != nil:
-		return decodeJSON[Account](one(resp, 0))
+	case kv.One(resp, 0) != nil:
+		return kv.DecodeJSON[Account](kv.One(resp, 0))
 	case name != "":
 		return Account{}, noTenant(name)
 	}
@@ -185,11 +187,11 @@ func (ts Tenants) Get(ctx context.Context, name string) (Account, error) {
 
 // List returns up to limit tenants whose names follow after.
 func (ts Tenants) List(ctx context.Context, after string, limit int) (tenants []actor.Tenant, more bool, err error) {
-	kvs, more, err := ts.r.pageWithin(ctx, prefixed(tenantPrefix).beyond(tenantPrefix+after), limit, pageBytes)
+	kvs, more, err := ts.r.PageWithin(ctx, schema.Prefixed(schema.TenantPrefix).Beyond(schema.TenantPrefix+after), limit, kv.PageBytes)
 	if err != nil {
 		return nil, false, err
 	}
-	tenants, err = decodeAll(kvs, decodeJSON[actor.Tenant])
+	tenants, err = kv.DecodeAll(kvs, kv.DecodeJSON[actor.Tenant])
 	return tenants, more, err
 }
 
@@ -197,7 +199,7 @@ func (ts Tenants) List(ctx context.Context, after string, limit int) (tenants []
 // Changes to accounts are rare, so they go one at a time, and plan may rely on whatever it reads of the others.
 func (ts Tenants) change(ctx context.Context, name string, plan func(Account) ([]*pb.RequestOp, error)) error {
 	for {
-		resp, err := ts.r.read(ctx, get(tenantsChangedKey))
+		resp, err := ts.r.Read(ctx, kv.Get(schema.TenantsChangedKey))
 		if err != nil {
 			return err
 		}
@@ -214,9 +216,9 @@ func (ts Tenants) change(ctx context.Context, name string, plan func(Account) ([
 		}
 		write := &pb.TxnRequest{Success: ops}
 		if series := SeriesOf(ctx); series != (actor.Series{}) {
-			write.Compare = when(isCurrent(series))
+			write.Compare = kv.When(isCurrent(series))
 		}
-		revision, err := ts.r.writeGuarded(ctx, tenantsChangedKey, one(resp, 0).GetModRevision(), nested(write))
+		revision, err := ts.r.WriteGuarded(ctx, schema.TenantsChangedKey, kv.One(resp, 0).GetModRevision(), kv.Nested(write))
 		if err != nil {
 			return err
 		}
@@ -226,7 +228,7 @@ func (ts Tenants) change(ctx context.Context, name string, plan func(Account) ([
 	}
 }
 
-func putAccount(a Account) *pb.RequestOp { return put(tenantPrefix+a.Name, encodeJSON(a)) }
+func putAccount(a Account) *pb.RequestOp { return kv.Put(schema.TenantPrefix+a.Name, kv.EncodeJSON(a)) }
 
 // Create makes a tenant, with what set makes of the defaults. If it exists just so, created is false.
 // Unless adopt is set, it is Conflict if an actor or a template has a name that would be the tenant's.
@@ -239,7 +241,7 @@ func (ts Tenants) Create(ctx context.Context, name string, adopt bool, set func(
 		t = actor.Tenant{Name: name, ID: id, Created: time.Now().UTC().Truncate(time.Second), Ceiling: actor.DefaultCeiling()}
 		set(&t)
 		if a.Name == "" {
-			return do(putAccount(Account{Tenant: t})), cmp.Or(ts.r.CheckRoom(), ts.checkNamesAreFree(ctx, t, adopt))
+			return kv.Do(putAccount(Account{Tenant: t})), cmp.Or(ts.r.CheckRoom(), ts.checkNamesAreFree(ctx, t, adopt))
 		}
 		if a.Quotas != t.Quotas || !reflect.DeepEqual(a.Ceiling, t.Ceiling) {
 			return nil, actor.Errorf(actor.Conflict, "tenant %q exists, with other quotas or limits: change them with torpor tenant set", name)
@@ -251,9 +253,9 @@ func (ts Tenants) Create(ctx context.Context, name string, adopt bool, set func(
 }
 
 func (ts Tenants) checkNamesAreFree(ctx context.Context, t actor.Tenant, adopt bool) error {
-	overlapping := []span{prefixed(tenantPrefix + t.Prefix())}
+	overlapping := []schema.Span{schema.Prefixed(schema.TenantPrefix + t.Prefix())}
 	for _, name := range actor.PossibleTenants(actor.ID(t.Name)) {
-		overlapping = append(overlapping, only(tenantPrefix+name))
+		overlapping = append(overlapping, only(schema.TenantPrefix+name))
 	}
 	if other, err := ts.r.anyName(ctx, overlapping...); err != nil || other != "" {
 		return cmp.Or[error](err, actor.Errorf(actor.Conflict, "tenant %q would own some of the same names: use another", other))
@@ -264,24 +266,24 @@ func (ts Tenants) checkNamesAreFree(ctx context.Context, t actor.Tenant, adopt b
 	if taken, err := ts.anyOwned(ctx, t, func(t actor.Template) bool { return !t.Copy }); err != nil || taken != "" {
 		return cmp.Or[error](err, actor.Errorf(actor.Conflict, "%q exists, and would be the tenant's: to give it all such, use --adopt", taken))
 	}
-	if same, err := ts.r.anyName(ctx, only(templatePrefix+t.Name)); err != nil || same != "" {
+	if same, err := ts.r.anyName(ctx, only(schema.TemplatePrefix+t.Name)); err != nil || same != "" {
 		return cmp.Or[error](err, actor.Errorf(actor.Conflict,
 			"template %q would stay the admins', and could not be replaced: use another name, or --adopt", same))
 	}
 	return nil
 }
 
-func only(key string) span { return span{key, key + "\x00"} }
+func only(key string) schema.Span { return schema.Span{From: key, To: key + "\x00"} }
 
 // ownedBy returns the spans of a tenant's records and of its templates.
-func ownedBy(t actor.Tenant) []span {
-	return []span{prefixed(recordPrefix + t.Prefix()), prefixed(templatePrefix + t.Prefix())}
+func ownedBy(t actor.Tenant) []schema.Span {
+	return []schema.Span{schema.Prefixed(schema.RecordPrefix + t.Prefix()), schema.Prefixed(schema.TemplatePrefix + t.Prefix())}
 }
 
 // anyName returns what follows the prefix in the first key of some spans, or "" if they are empty.
-func (r *Registry) anyName(ctx context.Context, spans ...span) (string, error) {
+func (r *Registry) anyName(ctx context.Context, spans ...schema.Span) (string, error) {
 	for _, s := range spans {
-		kvs, _, err := r.page(ctx, s, 1)
+		kvs, _, err := r.Page(ctx, s, 1)
 		if err != nil {
 			return "", err
 		}
@@ -301,7 +303,7 @@ func (ts Tenants) Update(ctx context.Context, name string, set func(*actor.Tenan
 		}
 		set(&a.Tenant)
 		t = a.Tenant
-		return do(putAccount(a)), nil
+		return kv.Do(putAccount(a)), nil
 	})
 	return t, err
 }
@@ -317,7 +319,7 @@ func (ts Tenants) Delete(ctx context.Context, name string) error {
 			return nil, noTenant(name)
 		}
 		deleted = a.Tenant
-		before, err := ts.r.read(ctx, get(tenantPrefix+name))
+		before, err := ts.r.Read(ctx, kv.Get(schema.TenantPrefix+name))
 		if err != nil {
 			return nil, err
 		}
@@ -325,9 +327,9 @@ func (ts Tenants) Delete(ctx context.Context, name string) error {
 			return nil, cmp.Or(err, notEmpty(fmt.Sprintf(", such as %q", left)))
 		}
 		owned := ownedBy(a.Tenant)
-		noNewTemplate := &pb.Compare{Key: []byte(owned[1].from), RangeEnd: []byte(owned[1].to), Target: pb.Compare_CREATE,
+		noNewTemplate := &pb.Compare{Key: []byte(owned[1].From), RangeEnd: []byte(owned[1].To), Target: pb.Compare_CREATE,
 			Result: pb.Compare_LESS, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: before.Header.Revision + 1}}
-		return do(nested(&pb.TxnRequest{Compare: when(empty(owned[0]), noNewTemplate), Success: a.removal()})), nil
+		return kv.Do(kv.Nested(&pb.TxnRequest{Compare: kv.When(kv.Empty(owned[0]), noNewTemplate), Success: a.removal()})), nil
 	})
 	if err != nil {
 		return err
@@ -381,12 +383,14 @@ func (ts Tenants) emptyOut(ctx context.Context, tenant actor.Tenant) (left strin
 
 // removal returns the writes that leave nothing of an account to a later one of its name.
 func (a Account) removal() []*pb.RequestOp {
-	ops := do(del(tenantPrefix+a.Name), put(revokedPrefix+a.ID, nil), put(revokedChangedKey, nil))
-	for _, prefix := range []string{counterPrefix, spentPrefix, spentTotalPrefix, tenantTokenPrefix, seriesPrefix} {
-		ops = append(ops, delSpan(prefixed(prefix+a.ID)))
+	ops := kv.Do(kv.Del(schema.TenantPrefix+a.Name), kv.Put(schema.RevokedPrefix+a.ID, nil), kv.Put(schema.RevokedChangedKey, nil))
+	for _, prefix := range []string{schema.CounterPrefix, schema.SpentPrefix, schema.SpentTotalPrefix, schema.TenantTokenPrefix,
+		schema.SeriesPrefix} {
+		ops = append(ops, kv.DelSpan(schema.Prefixed(prefix+a.ID)))
 	}
-	for _, prefix := range []string{secretPrefix + "prefix:", secretPrefix + actor.ActorOwnerPrefix, lifePrefix, olderLifePrefix} {
-		ops = append(ops, delSpan(prefixed(prefix+a.Prefix())))
+	for _, prefix := range []string{schema.SecretPrefix + "prefix:", schema.SecretPrefix + actor.ActorOwnerPrefix, schema.LifePrefix,
+		schema.OlderLifePrefix} {
+		ops = append(ops, kv.DelSpan(schema.Prefixed(prefix+a.Prefix())))
 	}
 	return append(ops, a.Hook.removal()...)
 }

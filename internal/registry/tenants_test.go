@@ -14,6 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // newTenant makes a tenant that may have so many actors, and shares the pages of the template "box".
@@ -91,7 +92,7 @@ func TestATenantsUsageOutlastsItsActors(t *testing.T) {
 		must(r.Tenants().FoldSpent(ctx, must(r.Tenants().FoldSpent(ctx, 0))))
 		equal(t, "the usage once it is folded", must(r.Tenants().Usage(ctx, acme)).UsageReport, want)
 	}
-	equal(t, "a note that is left", must(r.anyName(ctx, prefixed(spentPrefix))), "")
+	equal(t, "a note that is left", must(r.anyName(ctx, schema.Prefixed(schema.SpentPrefix))), "")
 }
 
 func TestNoNameHasTwoOwners(t *testing.T) {
@@ -157,7 +158,8 @@ func TestAnExpiryThatWasPutOffDeletesNothing(t *testing.T) {
 	equal(t, "the error of the old timer", err, ErrNotDue)
 
 	must(r.Actors().Delete(ctx, "a"))
-	equal(t, "a key that is left", must(r.anyName(ctx, prefixed(labellingPrefix), prefixed(labelledPrefix), prefixed(duePrefix))), "")
+	equal(t, "a key that is left", must(r.anyName(ctx, schema.Prefixed(schema.LabellingPrefix), schema.Prefixed(schema.LabelledPrefix),
+		schema.Prefixed(schema.DuePrefix))), "")
 }
 
 func TestARebuildKeepsAQuotaLabelsAndExpiries(t *testing.T) {
@@ -188,7 +190,7 @@ func TestARebuildThatAcceptsALossTakesAnExpiryAway(t *testing.T) {
 	equal(t, "the labelling", must(r.Labels().Of(ctx, rec))["a"], actor.Labelling{})
 	equal(t, "what its timer does", must(r.Timers().List(ctx, rec))[0].Do, actor.DoPause)
 	check(r.Labels().Change(ctx, rec, func(l *actor.Labelling) { l.Expires = time.Time{} }))
-	equal(t, "a key that is left", must(r.anyName(ctx, prefixed(timersPrefix), prefixed(duePrefix))), "")
+	equal(t, "a key that is left", must(r.anyName(ctx, schema.Prefixed(schema.TimersPrefix), schema.Prefixed(schema.DuePrefix))), "")
 }
 
 func TestAnothersCopyOfItsTemplateKeepsNoTenant(t *testing.T) {

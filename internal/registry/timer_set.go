@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // timerSet is all of one actor's timers, which are stored under one key. A second key,
@@ -22,11 +24,11 @@ type timerSet struct {
 }
 
 // decodeTimers returns an empty set for the actor id if kv is nil.
-func decodeTimers(id actor.ID, kv *mvccpb.KeyValue) (timerSet, error) {
-	if kv == nil {
+func decodeTimers(id actor.ID, row *mvccpb.KeyValue) (timerSet, error) {
+	if row == nil {
 		return timerSet{ID: id}, nil
 	}
-	return decodeJSON[timerSet](kv)
+	return kv.DecodeJSON[timerSet](row)
 }
 
 // dueKey returns the set's key in the index, or "" if the set is empty.
@@ -55,7 +57,7 @@ func dueTime(t actor.Timer) time.Time {
 
 // dueAt returns the prefix of the index's keys for one share and one millisecond.
 func dueAt(share int, t time.Time) string {
-	return duePrefix + string([]byte{byte(share)}) + be64(uint64(max(t.UnixMilli(), 0)))
+	return schema.DuePrefix + string([]byte{byte(share)}) + schema.BigEndian(uint64(max(t.UnixMilli(), 0)))
 }
 
 func (s *timerSet) add(t actor.Timer) {
@@ -89,12 +91,12 @@ func (s timerSet) writes(uid actor.UID, oldDueKey string) []*pb.RequestOp {
 	var ops []*pb.RequestOp
 	dueKey := s.dueKey(uid)
 	if dueKey == "" {
-		ops = do(del(timersKey(uid)), put(lastTimerKey(s.ID), nil))
+		ops = kv.Do(kv.Del(schema.TimersKey(uid)), kv.Put(schema.LastTimerKey(s.ID), nil))
 	} else {
-		ops = do(put(timersKey(uid), encodeJSON(s)), put(dueKey, []byte(s.ID)))
+		ops = kv.Do(kv.Put(schema.TimersKey(uid), kv.EncodeJSON(s)), kv.Put(dueKey, []byte(s.ID)))
 	}
 	if oldDueKey != "" && oldDueKey != dueKey {
-		ops = append(ops, del(oldDueKey))
+		ops = append(ops, kv.Del(oldDueKey))
 	}
 	return ops
 }
@@ -114,12 +116,12 @@ func runtimeTimerNamed(name string) func(actor.Timer) bool {
 
 // readTimers returns an actor's timers, and the revision of their last change. That is 0 if the actor has none.
 func (r *Registry) readTimers(ctx context.Context, uid actor.UID) (set timerSet, revision int64, err error) {
-	resp, err := r.read(ctx, get(timersKey(uid)))
-	if err != nil || one(resp, 0) == nil {
+	resp, err := r.Read(ctx, kv.Get(schema.TimersKey(uid)))
+	if err != nil || kv.One(resp, 0) == nil {
 		return timerSet{}, 0, err
 	}
-	set, err = decodeJSON[timerSet](one(resp, 0))
-	return set, one(resp, 0).ModRevision, err
+	set, err = kv.DecodeJSON[timerSet](kv.One(resp, 0))
+	return set, kv.One(resp, 0).ModRevision, err
 }
 
 // fencing says whether a change of timers needs the caller's incarnation to be the actor's current one.
@@ -133,17 +135,17 @@ const (
 // changeTimers calls change until its outcome is stored. An earlier copy of the write may
 // have been stored already, so change must not mind being given its own result.
 func (r *Registry) changeTimers(ctx context.Context, rec actor.Record, fenced fencing, change func(*timerSet) error) error {
-	key := timersKey(rec.UID)
-	tombstone := lastTimerKey(rec.ID)
-	reads := do(get(recordKey(rec.ID)), get(key), get(tombstone))
-	resp, err := r.read(ctx, reads...)
+	key := schema.TimersKey(rec.UID)
+	tombstone := schema.LastTimerKey(rec.ID)
+	reads := kv.Do(kv.Get(schema.RecordKey(rec.ID)), kv.Get(key), kv.Get(tombstone))
+	resp, err := r.Read(ctx, reads...)
 	if err != nil {
 		return err
 	}
 	for hasLost := false; ; hasLost = true {
 		var current actor.Record
-		if kv := one(resp, 0); kv != nil {
-			if current, err = decodeRecord(kv); err != nil {
+		if row := kv.One(resp, 0); row != nil {
+			if current, err = decodeRecord(row); err != nil {
 				return err
 			}
 		}
@@ -154,7 +156,7 @@ func (r *Registry) changeTimers(ctx context.Context, rec actor.Record, fenced fe
 			return noActor(rec.ID)
 		}
 
-		stored := one(resp, 1)
+		stored := kv.One(resp, 1)
 		set, err := decodeTimers(rec.ID, stored)
 		if err != nil {
 			return err
@@ -164,26 +166,26 @@ func (r *Registry) changeTimers(ctx context.Context, rec actor.Record, fenced fe
 			return err
 		}
 		stillEmpty := stored == nil && len(set.Timers) == 0
-		if stillEmpty || bytes.Equal(stored.GetValue(), encodeJSON(set)) {
+		if stillEmpty || bytes.Equal(stored.GetValue(), kv.EncodeJSON(set)) {
 			return nil
 		}
 
 		txn := &pb.TxnRequest{
-			Compare: when(unchanged(key, stored.GetModRevision()), present(userKey(rec.UID))),
+			Compare: kv.When(kv.Unchanged(key, stored.GetModRevision()), kv.Present(schema.UserKey(rec.UID))),
 			Success: set.writes(rec.UID, oldDueKey),
 			Failure: reads,
 		}
 		if stored == nil {
 			// Without the tombstone, a late copy could bring back a timer that has been cancelled.
-			txn.Compare = append(txn.Compare, unchanged(tombstone, one(resp, 2).GetModRevision()))
+			txn.Compare = append(txn.Compare, kv.Unchanged(tombstone, kv.One(resp, 2).GetModRevision()))
 		}
 		if fenced == sameIncarnation {
 			if hasLost {
 				withPrecedence(txn, rec.UID, slices.Clone(txn.Compare)...)
 			}
-			txn.Compare = append(txn.Compare, unchanged(recordKey(rec.ID), current.Revision))
+			txn.Compare = append(txn.Compare, kv.Unchanged(schema.RecordKey(rec.ID), current.Revision))
 		}
-		resp, err = r.writeForCall(ctx, deletionKey(rec.ID), txn)
+		resp, err = r.writeForCall(ctx, schema.DeletionKey(rec.ID), txn)
 		if err != nil || resp.Succeeded {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // TimerShares is how many parts the index of due timers has, and so how many nodes can share the firing.
@@ -71,10 +72,10 @@ func (ts Timers) Due(ctx context.Context, shares []int, now time.Time, limit int
 	var reading errgroup.Group
 	for i, share := range shares {
 		reading.Go(func() error {
-			kvs, _, err := ts.r.peek(ctx, span{dueAt(share, time.Time{}), dueAt(share, now)}, limit)
-			for _, kv := range kvs {
-				uid := actor.UID(kv.Key[len(kv.Key)-len(actor.UID{}):])
-				due[i] = append(due[i], Due{ID: actor.ID(kv.Value), UID: uid, key: string(kv.Key)})
+			kvs, _, err := ts.r.Peek(ctx, schema.Span{From: dueAt(share, time.Time{}), To: dueAt(share, now)}, limit)
+			for _, row := range kvs {
+				uid := actor.UID(row.Key[len(row.Key)-len(actor.UID{}):])
+				due[i] = append(due[i], Due{ID: actor.ID(row.Value), UID: uid, key: string(row.Key)})
 			}
 			return err
 		})

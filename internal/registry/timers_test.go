@@ -13,6 +13,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 var noon = time.Date(2031, 5, 1, 12, 0, 0, 0, time.UTC)
@@ -114,10 +116,10 @@ func TestALookForTimersCountsNothing(t *testing.T) {
 	r, ctx := start(t)
 	var ops []*pb.RequestOp
 	for i := range 100 {
-		ops = append(ops, put(timerSet{Timers: []actor.Timer{{At: noon}}}.dueKey(actor.UID{3, byte(i)}), []byte("a")))
+		ops = append(ops, kv.Put(timerSet{Timers: []actor.Timer{{At: noon}}}.dueKey(actor.UID{3, byte(i)}), []byte("a")))
 	}
-	must(r.txn(ctx, &pb.TxnRequest{Success: ops}))
-	watched := must(r.pool.dial(r.pool.seeds[0], grpc.WithUnaryInterceptor(
+	must(r.Txn(ctx, &pb.TxnRequest{Success: ops}))
+	check(r.Pool().Intercept(
 		func(ctx context.Context, method string, req, reply any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 			err := invoke(ctx, method, req, reply, c, opts...)
 			hasMore := func(op *pb.ResponseOp) bool { return op.GetResponseRange().GetMore() }
@@ -125,11 +127,7 @@ func TestALookForTimersCountsNothing(t *testing.T) {
 				t.Error("it read a range with a limit")
 			}
 			return err
-		})))
-	r.pool.close()
-	r.pool.mu.Lock()
-	r.pool.conns = []*grpc.ClientConn{watched}
-	r.pool.mu.Unlock()
+		}))
 	equal(t, "how many it found", len(must(r.Timers().Due(ctx, []int{2, 3}, noon.Add(time.Second), 7))), 7)
 }
 
@@ -145,7 +143,7 @@ func TestATimerThatWasPutOffDeletesNothing(t *testing.T) {
 	d, timer = claim(t, r, noon.Add(2*time.Hour))
 	must(r.Timers().DeleteActor(ctx, d, timer))
 	for _, line := range dump(t, r) {
-		if strings.Contains(line, string(rec.UID[:])) && !strings.HasPrefix(line, deletionPrefix) {
+		if strings.Contains(line, string(rec.UID[:])) && !strings.HasPrefix(line, schema.DeletionPrefix) {
 			t.Errorf("%q has outlived its actor", line)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // Token is the note that a token was issued. The token itself is stored nowhere.
@@ -57,21 +59,21 @@ func (ts Tokens) forgetExpired(ctx context.Context) ([]*pb.RequestOp, error) {
 	if s := ts.r.session.Load(); s != nil {
 		machine = s.node.Machine
 	}
-	resp, err := ts.r.read(ctx, get(tokenTimeKey))
+	resp, err := ts.r.Read(ctx, kv.Get(schema.TokenTimeKey))
 	if err != nil {
 		return nil, err
 	}
 	own := newMachineTime(machine)
-	ops := do(put(tokenTimeKey, encodeJSON(own)))
-	if one(resp, 0) == nil {
+	ops := kv.Do(kv.Put(schema.TokenTimeKey, kv.EncodeJSON(own)))
+	if kv.One(resp, 0) == nil {
 		return ops, nil
 	}
-	other, err := decodeJSON[machineTime](one(resp, 0))
+	other, err := kv.DecodeJSON[machineTime](kv.One(resp, 0))
 	if err != nil || own.mayShareClock(other) {
 		return ops, err
 	}
 	horizon := min(token.ForgetHorizon(own.Time), token.ForgetHorizon(other.Time))
-	return append(ops, delSpan(span{tokenPrefix, tokenPrefix + horizon})), nil
+	return append(ops, kv.DelSpan(schema.Span{From: schema.TokenPrefix, To: schema.TokenPrefix + horizon})), nil
 }
 
 // Put notes a token, so that it can be listed and revoked.
@@ -88,9 +90,9 @@ func (ts Tokens) Put(ctx context.Context, t Token) error {
 	if err != nil {
 		return err
 	}
-	resp, err := ts.r.txn(ctx, &pb.TxnRequest{
-		Compare: when(absent(tokenPrefix+id), absent(revokedPrefix+id)),
-		Success: slices.Concat(forget, index, do(put(tokenPrefix+id, encodeJSON(t)))),
+	resp, err := ts.r.Txn(ctx, &pb.TxnRequest{
+		Compare: kv.When(kv.Absent(schema.TokenPrefix+id), kv.Absent(schema.RevokedPrefix+id)),
+		Success: slices.Concat(forget, index, kv.Do(kv.Put(schema.TokenPrefix+id, kv.EncodeJSON(t)))),
 	})
 	if err != nil {
 		return err
@@ -100,44 +102,44 @@ func (ts Tokens) Put(ctx context.Context, t Token) error {
 
 // List returns up to limit tokens whose ids follow after. Some may have expired, or descend from one that is revoked.
 func (ts Tokens) List(ctx context.Context, after string, limit int) (tokens []Token, more bool, err error) {
-	kvs, more, err := ts.r.page(ctx, prefixed(tokenPrefix).beyond(tokenPrefix+after), limit)
+	kvs, more, err := ts.r.Page(ctx, schema.Prefixed(schema.TokenPrefix).Beyond(schema.TokenPrefix+after), limit)
 	if err != nil {
 		return nil, false, err
 	}
-	tokens, err = decodeAll(kvs, decodeJSON[Token])
+	tokens, err = kv.DecodeAll(kvs, kv.DecodeJSON[Token])
 	return tokens, more, err
 }
 
 // Lists reports whether List has a token, and whether the registry has ever been rebuilt or restored.
 func (ts Tokens) Lists(ctx context.Context, id string) (listed, rebuilt bool, err error) {
-	resp, err := ts.r.read(ctx, get(tokenPrefix+id), get(generationKey))
+	resp, err := ts.r.Read(ctx, kv.Get(schema.TokenPrefix+id), kv.Get(schema.GenerationKey))
 	if err != nil {
 		return false, false, err
 	}
-	return one(resp, 0) != nil, string(one(resp, 1).GetValue()) > be64(1), nil
+	return kv.One(resp, 0) != nil, string(kv.One(resp, 1).GetValue()) > schema.BigEndian(1), nil
 }
 
 // Created returns when a token was issued, or the zero time if List does not have it.
 func (ts Tokens) Created(ctx context.Context, id string) (time.Time, error) {
-	resp, err := ts.r.read(ctx, get(tokenPrefix+id))
-	if err != nil || one(resp, 0) == nil {
+	resp, err := ts.r.Read(ctx, kv.Get(schema.TokenPrefix+id))
+	if err != nil || kv.One(resp, 0) == nil {
 		return time.Time{}, err
 	}
-	t, err := decodeJSON[Token](one(resp, 0))
+	t, err := kv.DecodeJSON[Token](kv.One(resp, 0))
 	return t.Created, err
 }
 
 // Revoke revokes a token. It succeeds too if the token has been revoked before.
 func (ts Tokens) Revoke(ctx context.Context, id string) error {
-	resp, err := ts.r.txn(ctx, &pb.TxnRequest{
-		Compare: when(present(tokenPrefix + id)),
-		Success: do(del(tokenPrefix+id), put(revokedPrefix+id, nil), put(revokedChangedKey, nil)),
-		Failure: do(get(revokedPrefix + id)),
+	resp, err := ts.r.Txn(ctx, &pb.TxnRequest{
+		Compare: kv.When(kv.Present(schema.TokenPrefix + id)),
+		Success: kv.Do(kv.Del(schema.TokenPrefix+id), kv.Put(schema.RevokedPrefix+id, nil), kv.Put(schema.RevokedChangedKey, nil)),
+		Failure: kv.Do(kv.Get(schema.RevokedPrefix + id)),
 	})
 	if err != nil {
 		return err
 	}
-	if !resp.Succeeded && one(resp, 0) == nil {
+	if !resp.Succeeded && kv.One(resp, 0) == nil {
 		return actor.Errorf(actor.NotFound, "there is no token with the id %.40q: see torpor token list", id)
 	}
 	return ts.r.AwaitRecorded(ctx, resp.Header.Revision)
@@ -146,11 +148,11 @@ func (ts Tokens) Revoke(ctx context.Context, id string) error {
 // Revoked returns the ids that were revoked after a revision, and a revision up to which that is all of them.
 // If there are none, it reads only one key.
 func (ts Tokens) Revoked(ctx context.Context, after int64) (ids []string, upTo int64, err error) {
-	resp, err := ts.r.read(ctx, get(revokedChangedKey))
+	resp, err := ts.r.Read(ctx, kv.Get(schema.RevokedChangedKey))
 	if err != nil {
 		return nil, 0, err
 	}
-	upTo = one(resp, 0).GetModRevision()
+	upTo = kv.One(resp, 0).GetModRevision()
 	if upTo <= after {
 		return nil, after, nil
 	}
@@ -158,27 +160,27 @@ func (ts Tokens) Revoked(ctx context.Context, after int64) (ids []string, upTo i
 	if err != nil {
 		return nil, 0, err
 	}
-	for _, kv := range kvs {
-		ids = append(ids, strings.TrimPrefix(string(kv.Key), revokedPrefix))
+	for _, row := range kvs {
+		ids = append(ids, strings.TrimPrefix(string(row.Key), schema.RevokedPrefix))
 	}
 	return ids, upTo, nil
 }
 
 // revocationsAfter reads the recent revocations in one call. It reads all of them, which may be many, by pages.
 func (ts Tokens) revocationsAfter(ctx context.Context, revision int64) ([]*mvccpb.KeyValue, error) {
-	rest := prefixed(revokedPrefix)
+	rest := schema.Prefixed(schema.RevokedPrefix)
 	if revision > 0 {
-		recent := getSpan(rest)
+		recent := kv.GetSpan(rest)
 		recent.GetRequestRange().MinModRevision = revision + 1
-		resp, err := ts.r.run(ctx, recent)
+		resp, err := ts.r.Run(ctx, recent)
 		if err != nil {
 			return nil, err
 		}
-		return all(resp, 0), nil
+		return kv.All(resp, 0), nil
 	}
 	var kvs []*mvccpb.KeyValue
 	for {
-		page, more, err := ts.r.page(ctx, rest, keysPerPage)
+		page, more, err := ts.r.Page(ctx, rest, kv.KeysPerPage)
 		if err != nil {
 			return nil, err
 		}
@@ -186,6 +188,6 @@ func (ts Tokens) revocationsAfter(ctx context.Context, revision int64) ([]*mvccp
 		if !more {
 			return kvs, nil
 		}
-		rest = rest.beyond(string(page[len(page)-1].Key))
+		rest = rest.Beyond(string(page[len(page)-1].Key))
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // By this machine's clock, both tokens expired two days ago.
@@ -18,16 +20,16 @@ func TestATokenIsForgottenOnlyWhenTwoMachinesAgreeAndARevocationNever(t *testing
 	must(r.Nodes().Join(ctx, actor.Node{Holder: ann, Machine: "this"}, time.Minute))
 	admin := token.Grant{Scope: token.ScopeAdmin}
 	id := must(admin.Child(token.ScopeAdmin, "", time.Now().Add(-48*time.Hour))).ID()
-	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenPrefix+id, nil))}))
+	must(r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.Put(schema.TokenPrefix+id, nil))}))
 	revoked := must(admin.Child(token.ScopeAdmin, "", time.Now().Add(-48*time.Hour))).ID()
-	must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenPrefix+revoked, nil))}))
+	must(r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.Put(schema.TokenPrefix+revoked, nil))}))
 	check(r.Tokens().Revoke(ctx, revoked))
 
 	notedAfter := func(last machineTime) []string {
-		must(r.txn(ctx, &pb.TxnRequest{Success: do(put(tokenTimeKey, encodeJSON(last)))}))
+		must(r.Txn(ctx, &pb.TxnRequest{Success: kv.Do(kv.Put(schema.TokenTimeKey, kv.EncodeJSON(last)))}))
 		check(r.Tokens().Put(ctx, Token{Grant: must(admin.Child(token.ScopeRead, "", time.Time{}))}))
 		equal(t, "the revocations", first(r.Tokens().Revoked(ctx, 0)), []string{revoked})
-		if one(must(r.read(ctx, get(tokenPrefix+id))), 0) == nil {
+		if kv.One(must(r.Read(ctx, kv.Get(schema.TokenPrefix+id))), 0) == nil {
 			return nil
 		}
 		return []string{id}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // A background actor has a wake timer for as long as its newest checkpoint has work left. Only the node that has just
@@ -72,6 +74,6 @@ func (ns Nodes) HeldByLiveNode(ctx context.Context, rec actor.Record) (bool, err
 	if !rec.Held() {
 		return false, nil
 	}
-	resp, err := ns.r.read(ctx, get(nodeKey(rec.Holder)))
-	return err == nil && one(resp, 0) != nil, err
+	resp, err := ns.r.Read(ctx, kv.Get(schema.NodeKey(rec.Holder)))
+	return err == nil && kv.One(resp, 0) != nil, err
 }

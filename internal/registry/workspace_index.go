@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 // The index lists each workspace, newest first, under each of its labels. The labels are each pair of its metadata,
@@ -34,7 +36,7 @@ const (
 
 func labelKey(label string) string {
 	sum := sha256.Sum256([]byte(label))
-	return labelPrefix + string(sum[:8])
+	return schema.LabelPrefix + string(sum[:8])
 }
 
 func pairLabel(key, value string) string { return labelKey("=" + key + "=" + value) }
@@ -54,7 +56,7 @@ func prefixLabelsOf(id string) []string {
 func age(t time.Time) uint64 { return math.MaxUint64 - uint64(max(t.UnixMicro(), 0)) }
 
 // cursor returns the workspace's place under any label.
-func (w Workspace) cursor() string { return be64(age(w.Started)) + string(w.ID) }
+func (w Workspace) cursor() string { return schema.BigEndian(age(w.Started)) + string(w.ID) }
 
 func (w Workspace) indexKeys() []string {
 	keys := prefixLabelsOf(string(w.ID))
@@ -116,7 +118,7 @@ func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (fou
 		if err != nil {
 			return nil, "", err
 		}
-		for batch := range slices.Chunk(entries, maxBatch/2) {
+		for batch := range slices.Chunk(entries, kv.MaxBatch/2) {
 			workspaces, err := ws.readListed(ctx, batch, q.Prefix)
 			if err != nil {
 				return nil, "", err
@@ -125,7 +127,7 @@ func (ws Workspaces) List(ctx context.Context, q WorkspaceQuery, limit int) (fou
 				if !q.matches(w) {
 					continue
 				}
-				if len(found) == limit || size > pageBytes {
+				if len(found) == limit || size > kv.PageBytes {
 					return found, hex.EncodeToString([]byte(found[len(found)-1].cursor())), nil
 				}
 				size += w.variableSize()
@@ -166,12 +168,12 @@ func (ws Workspaces) listOnly(ctx context.Context, q WorkspaceQuery) ([]Workspac
 // indexPage returns the entries of the index that follow cursor, in the query's order.
 func (ws Workspaces) indexPage(ctx context.Context, q WorkspaceQuery, cursor string) (entries []*mvccpb.KeyValue, more bool, err error) {
 	label := q.label()
-	s := span{label, label + be64(age(q.Since)) + "\xff"}
+	s := schema.Span{From: label, To: label + schema.BigEndian(age(q.Since)) + "\xff"}
 	if !q.OldestFirst {
-		return ws.r.page(ctx, s.beyond(label+cursor), entriesPerPage)
+		return ws.r.Page(ctx, s.Beyond(label+cursor), entriesPerPage)
 	}
 	if cursor != "" {
-		s.to = min(s.to, label+cursor)
+		s.To = min(s.To, label+cursor)
 	}
 	return ws.lastPage(ctx, s)
 }
@@ -196,45 +198,45 @@ var ageAt = len(labelKey(""))
 // readListed reads the workspaces that some entries of the index name, if their ids have the prefix.
 func (ws Workspaces) readListed(ctx context.Context, entries []*mvccpb.KeyValue, prefix string) ([]Workspace, error) {
 	var gets []*pb.RequestOp
-	for _, kv := range entries {
-		if id := string(kv.Key[ageAt+8:]); strings.HasPrefix(id, prefix) {
-			gets = append(gets, get(workspaceKey(actor.ID(id))))
+	for _, row := range entries {
+		if id := string(row.Key[ageAt+8:]); strings.HasPrefix(id, prefix) {
+			gets = append(gets, kv.Get(schema.WorkspaceKey(actor.ID(id))))
 		}
 	}
 	if len(gets) == 0 {
 		return nil, nil
 	}
-	resp, err := ws.r.read(ctx, gets...)
+	resp, err := ws.r.Read(ctx, gets...)
 	if err != nil {
 		return nil, err
 	}
 	var kvs []*mvccpb.KeyValue
 	for i := range gets {
-		kvs = append(kvs, all(resp, i)...)
+		kvs = append(kvs, kv.All(resp, i)...)
 	}
-	return decodeAll(kvs, ws.decoder(ctx))
+	return kv.DecodeAll(kvs, ws.decoder(ctx))
 }
 
 // lastPage returns some of the last keys of a label's span, backwards. etcd would read all of
 // the span to sort it, so this searches forwards, and halves the range of ages until one page holds the rest.
-func (ws Workspaces) lastPage(ctx context.Context, s span) (kvs []*mvccpb.KeyValue, more bool, err error) {
-	kvs, more, err = ws.r.page(ctx, s, entriesPerPage)
+func (ws Workspaces) lastPage(ctx context.Context, s schema.Span) (kvs []*mvccpb.KeyValue, more bool, err error) {
+	kvs, more, err = ws.r.Page(ctx, s, entriesPerPage)
 	if !more {
 		slices.Reverse(kvs)
 		return kvs, false, err
 	}
-	endAge := ageIn(s.to) // No entry has a greater age.
+	endAge := ageIn(s.To) // No entry has a greater age.
 	for more && err == nil {
 		lastKey := string(kvs[len(kvs)-1].Key)
-		rest := s.beyond(lastKey)
+		rest := s.Beyond(lastKey)
 		probe := rest
 		middle := ageIn(lastKey) + (endAge-ageIn(lastKey))/2
 		if middle > ageIn(lastKey) {
-			probe.from = lastKey[:ageAt] + be64(middle)
+			probe.From = lastKey[:ageAt] + schema.BigEndian(middle)
 		}
 		var page []*mvccpb.KeyValue
 		var moreAfterPage bool
-		page, moreAfterPage, err = ws.r.page(ctx, probe, entriesPerPage)
+		page, moreAfterPage, err = ws.r.Page(ctx, probe, entriesPerPage)
 		if len(page) > 0 {
 			kvs = page
 			more = moreAfterPage
@@ -243,7 +245,7 @@ func (ws Workspaces) lastPage(ctx context.Context, s span) (kvs []*mvccpb.KeyVal
 		if probe == rest {
 			break // The later entries have been deleted meanwhile.
 		}
-		endAge = ageIn(probe.from)
+		endAge = ageIn(probe.From)
 	}
 	slices.Reverse(kvs)
 	return kvs, true, err
@@ -251,6 +253,6 @@ func (ws Workspaces) lastPage(ctx context.Context, s span) (kvs []*mvccpb.KeyVal
 
 // ageIn returns the age in a key of the index, or in a bound that is shorter than a key.
 func ageIn(key string) uint64 {
-	padded := key + be64(0)
+	padded := key + schema.BigEndian(0)
 	return binary.BigEndian.Uint64([]byte(padded[ageAt:]))
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/token"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -173,18 +175,18 @@ func noWorkspace(id actor.ID) error {
 
 // Get returns a workspace, and its actor's record. The holder that the record names may be dead.
 func (ws Workspaces) Get(ctx context.Context, id actor.ID) (w Workspace, rec actor.Record, err error) {
-	resp, err := ws.r.read(ctx, get(workspaceKey(id)), get(recordKey(id)))
+	resp, err := ws.r.Read(ctx, kv.Get(schema.WorkspaceKey(id)), kv.Get(schema.RecordKey(id)))
 	if err != nil {
 		return w, rec, err
 	}
-	if one(resp, 0) == nil || one(resp, 1) == nil {
+	if kv.One(resp, 0) == nil || kv.One(resp, 1) == nil {
 		return w, rec, noWorkspace(id)
 	}
-	w, err = ws.decode(ctx, one(resp, 0))
+	w, err = ws.decode(ctx, kv.One(resp, 0))
 	if err != nil {
 		return w, rec, err
 	}
-	rec, err = decodeRecord(one(resp, 1))
+	rec, err = decodeRecord(kv.One(resp, 1))
 	return w, rec, err
 }
 
@@ -238,15 +240,15 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 	var w Workspace
 	var sent []byte // sent is the value that the last attempt tried to store.
 
-	reads := do(get(workspaceKey(id)), get(timersKey(uid)), get(userKey(uid)))
-	resp, err := ws.r.read(ctx, reads...)
+	reads := kv.Do(kv.Get(schema.WorkspaceKey(id)), kv.Get(schema.TimersKey(uid)), kv.Get(schema.UserKey(uid)))
+	resp, err := ws.r.Read(ctx, reads...)
 	if err != nil {
 		return w, err
 	}
 	for {
-		stored := one(resp, 0)
-		storedTimers := one(resp, 1)
-		actorExists := one(resp, 2) != nil
+		stored := kv.One(resp, 0)
+		storedTimers := kv.One(resp, 1)
+		actorExists := kv.One(resp, 2) != nil
 		if !actorExists || stored == nil && !mayAdd {
 			return w, noWorkspace(id)
 		}
@@ -268,12 +270,12 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 		if err := change(&w); err != nil {
 			return w, err
 		}
-		sent = encodeJSON(w)
+		sent = kv.EncodeJSON(w)
 		if bytes.Equal(stored.GetValue(), sent) {
 			return w, nil
 		}
 
-		ops := do(put(workspaceKey(id), sent))
+		ops := kv.Do(kv.Put(schema.WorkspaceKey(id), sent))
 		if stored == nil {
 			ops = w.puts()
 		}
@@ -287,11 +289,11 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 			wake := isNew || hasWork && resumed
 			ops = append(ops, w.replaceTimers(timers, uid, wake)...)
 		}
-		resp, err = ws.r.write(ctx, deletionKey(id), &pb.TxnRequest{
-			Compare: when(
-				unchanged(workspaceKey(id), stored.GetModRevision()),
-				unchanged(timersKey(uid), storedTimers.GetModRevision()),
-				present(userKey(uid)),
+		resp, err = ws.r.Write(ctx, schema.DeletionKey(id), &pb.TxnRequest{
+			Compare: kv.When(
+				kv.Unchanged(schema.WorkspaceKey(id), stored.GetModRevision()),
+				kv.Unchanged(schema.TimersKey(uid), storedTimers.GetModRevision()),
+				kv.Present(schema.UserKey(uid)),
 			),
 			Success: ops,
 			Failure: reads,
@@ -304,11 +306,11 @@ func (ws Workspaces) update(ctx context.Context, initial Workspace, mayAdd bool,
 
 // WakeIfRunning has a workspace's actor woken at once, if it has work left and the workspace is not paused.
 func (ws Workspaces) WakeIfRunning(ctx context.Context, of Workspace) error {
-	reads := do(get(workspaceKey(of.ID)), get(timersKey(of.UID)))
-	resp, err := ws.r.read(ctx, reads...)
+	reads := kv.Do(kv.Get(schema.WorkspaceKey(of.ID)), kv.Get(schema.TimersKey(of.UID)))
+	resp, err := ws.r.Read(ctx, reads...)
 	for err == nil {
-		stored := one(resp, 0)
-		storedTimers := one(resp, 1)
+		stored := kv.One(resp, 0)
+		storedTimers := kv.One(resp, 1)
 		if stored == nil || storedTimers == nil {
 			return nil
 		}
@@ -325,8 +327,9 @@ func (ws Workspaces) WakeIfRunning(ctx context.Context, of Workspace) error {
 		}
 		oldDueKey := timers.dueKey(of.UID)
 		timers.setWake(time.Now())
-		resp, err = ws.r.write(ctx, deletionKey(of.ID), &pb.TxnRequest{
-			Compare: when(unchanged(workspaceKey(of.ID), stored.ModRevision), unchanged(timersKey(of.UID), storedTimers.ModRevision)),
+		resp, err = ws.r.Write(ctx, schema.DeletionKey(of.ID), &pb.TxnRequest{
+			Compare: kv.When(kv.Unchanged(schema.WorkspaceKey(of.ID), stored.ModRevision),
+				kv.Unchanged(schema.TimersKey(of.UID), storedTimers.ModRevision)),
 			Success: timers.writes(of.UID, oldDueKey),
 			Failure: reads,
 		})
@@ -366,11 +369,11 @@ func (w Workspace) replaceTimers(timers timerSet, uid actor.UID, wake bool) []*p
 
 // SuspendIfPaused reports whether d is a paused workspace. If so, it keeps t from firing until the pause ends, and ends the claim.
 func (ts Timers) SuspendIfPaused(ctx context.Context, d Due, t actor.Timer) (bool, error) {
-	reads := do(get(workspaceKey(d.ID)), get(timersKey(d.UID)))
-	resp, err := ts.r.read(ctx, reads...)
+	reads := kv.Do(kv.Get(schema.WorkspaceKey(d.ID)), kv.Get(schema.TimersKey(d.UID)))
+	resp, err := ts.r.Read(ctx, reads...)
 	for err == nil {
-		stored := one(resp, 0)
-		storedTimers := one(resp, 1)
+		stored := kv.One(resp, 0)
+		storedTimers := kv.One(resp, 1)
 		if stored == nil {
 			return false, nil
 		}
@@ -391,8 +394,9 @@ func (ts Timers) SuspendIfPaused(ctx context.Context, d Due, t actor.Timer) (boo
 		}
 		timers.Claimed = time.Time{}
 		// The end of a pause frees only the timers that it finds suspended, so the pause must last until this is stored.
-		resp, err = ts.r.writeForCall(ctx, deletionKey(d.ID), &pb.TxnRequest{
-			Compare: when(unchanged(workspaceKey(d.ID), stored.ModRevision), unchanged(timersKey(d.UID), storedTimers.ModRevision)),
+		resp, err = ts.r.writeForCall(ctx, schema.DeletionKey(d.ID), &pb.TxnRequest{
+			Compare: kv.When(kv.Unchanged(schema.WorkspaceKey(d.ID), stored.ModRevision),
+				kv.Unchanged(schema.TimersKey(d.UID), storedTimers.ModRevision)),
 			Success: timers.writes(d.UID, oldDueKey),
 			Failure: reads,
 		})
@@ -405,53 +409,53 @@ func (ts Timers) SuspendIfPaused(ctx context.Context, d Due, t actor.Timer) (boo
 
 // Any reports whether there is a workspace.
 func (ws Workspaces) Any(ctx context.Context) (bool, error) {
-	kvs, _, err := ws.r.page(ctx, prefixed(workspacePrefix), 1)
+	kvs, _, err := ws.r.Page(ctx, schema.Prefixed(schema.WorkspacePrefix), 1)
 	return len(kvs) > 0, err
 }
 
 // puts returns the operations that store a new workspace, and enter it in the index.
 func (w Workspace) puts() []*pb.RequestOp {
-	ops := do(put(workspaceKey(w.ID), encodeJSON(w)))
+	ops := kv.Do(kv.Put(schema.WorkspaceKey(w.ID), kv.EncodeJSON(w)))
 	for _, key := range w.indexKeys() {
-		ops = append(ops, put(key, nil))
+		ops = append(ops, kv.Put(key, nil))
 	}
 	return ops
 }
 
 // dropWorkspace returns what the deletion of an actor must also do, and on what condition.
 func (r *Registry) dropWorkspace(ctx context.Context, id actor.ID) (*pb.Compare, []*pb.RequestOp, error) {
-	key := workspaceKey(id)
-	resp, err := r.read(ctx, get(key))
-	if err != nil || one(resp, 0) == nil {
-		return absent(key), nil, err
+	key := schema.WorkspaceKey(id)
+	resp, err := r.Read(ctx, kv.Get(key))
+	if err != nil || kv.One(resp, 0) == nil {
+		return kv.Absent(key), nil, err
 	}
-	w, err := decodeJSON[Workspace](one(resp, 0))
-	ops := do(del(key), delSpan(toldKeysOf(w.UID)))
+	w, err := kv.DecodeJSON[Workspace](kv.One(resp, 0))
+	ops := kv.Do(kv.Del(key), kv.DelSpan(toldKeysOf(w.UID)))
 	for _, key := range w.indexKeys() {
-		ops = append(ops, del(key))
+		ops = append(ops, kv.Del(key))
 	}
-	return present(key), ops, err
+	return kv.Present(key), ops, err
 }
 
 // AwaitChange returns once same is false of an actor's record, or the actor is gone. It is a hint, and may return early.
 func (as Actors) AwaitChange(ctx context.Context, id actor.ID, same func(actor.Record) bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stillSame := func(kv *mvccpb.KeyValue) bool {
-		rec, err := decodeRecord(kv) // A deletion has no value, and so gives an error.
+	stillSame := func(row *mvccpb.KeyValue) bool {
+		rec, err := decodeRecord(row) // A deletion has no value, and so gives an error.
 		return err == nil && same(rec)
 	}
-	key := span{from: recordKey(id)}
+	key := schema.Span{From: schema.RecordKey(id)}
 	for {
-		l, err := as.r.list(ctx, key)
-		if err != nil || len(l.kvs) == 0 || !stillSame(l.kvs[0]) {
+		l, err := as.r.List(ctx, key)
+		if err != nil || len(l.Rows) == 0 || !stillSame(l.Rows[0]) {
 			return
 		}
-		as.r.follow(ctx, key, l, func(events []*mvccpb.Event) {
+		as.r.Follow(ctx, key, l, func(events []*mvccpb.Event) {
 			if len(events) > 0 && !stillSame(events[len(events)-1].Kv) {
 				cancel()
 			}
 		})
-		wait.Sleep(ctx, retryAfter)
+		wait.Sleep(ctx, kv.RetryAfter)
 	}
 }

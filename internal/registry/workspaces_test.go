@@ -15,6 +15,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
 
 func addWorkspace(ctx context.Context, r *Registry, w Workspace) Workspace {
@@ -62,7 +64,8 @@ func TestAPausedWorkspaceHasNoTimerAndADeletedOneLeavesNothing(t *testing.T) {
 	}))
 	equal(t, "timers while it is paused", len(due(t, r, noon.Add(time.Hour))), 0)
 	must(r.Actors().Delete(ctx, w.ID))
-	equal(t, "keys left", len(first(r.page(ctx, prefixed(labelPrefix), 100)))+len(first(r.page(ctx, prefixed(workspacePrefix), 100))), 0)
+	equal(t, "keys left", len(first(r.Page(ctx, schema.Prefixed(schema.LabelPrefix), 100)))+len(first(r.Page(ctx,
+		schema.Prefixed(schema.WorkspacePrefix), 100))), 0)
 	equal(t, "adding it late", actor.CodeOf(r.Workspaces().Add(ctx, w, actor.Record{})), actor.NotFound)
 }
 
@@ -86,7 +89,7 @@ func TestWorkspacesAreListedAsAFullScanWould(t *testing.T) {
 	}
 	adding.Wait()
 	slices.SortFunc(all, func(a, b Workspace) int {
-		return strings.Compare(be64(age(a.Started))+string(a.ID), be64(age(b.Started))+string(b.ID))
+		return strings.Compare(schema.BigEndian(age(a.Started))+string(a.ID), schema.BigEndian(age(b.Started))+string(b.ID))
 	})
 	for _, q := range []WorkspaceQuery{{}, {Prefix: "acme"}, {Prefix: "acme-"}, {Prefix: "acme-w"}, {Since: noon.Add(-50 * time.Second)},
 		{Metadata: map[string]string{"user": "3", "app": "1"}, Prefix: "acme-"}, {Metadata: map[string]string{"user": "nobody"}}} {
@@ -132,7 +135,7 @@ func TestAPageThatEndsAmongOthersNamesNoneOfThem(t *testing.T) {
 	for i := range pagesPerCall*entriesPerPage/4 + 100 {
 		started := noon.Add(-time.Duration(i) * time.Microsecond)
 		for _, name := range []string{"a-secret", "b-secret", "y-secret", "z-secret"} {
-			puts = append(puts, put(labelKey("")+be64(age(started))+fmt.Sprint(name, i), nil))
+			puts = append(puts, kv.Put(labelKey("")+schema.BigEndian(age(started))+fmt.Sprint(name, i), nil))
 		}
 		mine := Workspace{ID: actor.ID(fmt.Sprint("mine", i)), Started: started, Ends: noon}
 		if i < 50 || i > pagesPerCall*entriesPerPage/4-50 {
@@ -140,7 +143,7 @@ func TestAPageThatEndsAmongOthersNamesNoneOfThem(t *testing.T) {
 		}
 	}
 	for some := range slices.Chunk(puts, 120) {
-		must(r.run(ctx, some...))
+		must(r.Run(ctx, some...))
 	}
 	q := WorkspaceQuery{Prefix: "mine"}
 	for _, q.OldestFirst = range []bool{false, true} {

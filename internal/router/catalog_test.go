@@ -175,7 +175,7 @@ func TestADeletionIsConfirmedOnlyOnceItIsRecorded(t *testing.T) {
 	}
 }
 
-// putInterim is each node's registry.InterimWriter.
+// putInterim is each node's kv.InterimWriter.
 func (g *rig) putInterim(context.Context, int64) error {
 	if g.twoServers.Load() {
 		return nil

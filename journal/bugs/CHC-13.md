@@ -13,8 +13,6 @@ We first ran 14 copies of the test at once, and none waited: slow writers leave 
 
 ## Fix
 
-**This is open.** The fix below is commit 1d15afcc. It was taken out, since no whole run of the suite had tried it.
-
 A registry that was compacted for its growth, and has at most 256 MiB in use, is compacted once more after 10 s. A larger one is left alone, since a compaction visits every key.
 
 Two copies of the test ran again and again for 150 s on each build, side by side, at a high priority.

@@ -12,8 +12,6 @@ A node that is cut off from the store keeps an actor that has unsaved work, [by 
 
 ## Fix
 
-**This is open.** The fix below is commit 21ec2c77. It was taken out, since no whole run of the suite had tried it.
-
 The test was wrong. It now waits for the second checkpoint, or for 10 s if the guest had nothing more to save. Its cuts, limits and checks are unchanged.
 
 Such an actor has no acknowledged work unsaved, so its node could give it up. That is not built, and its requests wait until the cut ends.

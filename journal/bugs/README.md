@@ -19,8 +19,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CHC-10](CHC-10.md): Spilled pages swamped the disk, and held up the registry on it.
 - [CHC-11](CHC-11.md): Two scripts copied the members at different moments, and a rebuild blamed the wrong thing.
 - [CHC-12](CHC-12.md): A test's catalog moved if its writer lasted a second.
-- [CHC-13](CHC-13.md): A burst of writes left the registry's file large. It is open.
-- [CHC-14](CHC-14.md): A test cut a node off while its sleeper was still being saved. It is open.
+- [CHC-13](CHC-13.md): A burst of writes left the registry's file large.
+- [CHC-14](CHC-14.md): A test cut a node off while its sleeper was still being saved.
 - [CHK-1](CHK-1.md): A node on a registry that was put back overwrote the packs of newer checkpoints.
 - [CHK-2](CHK-2.md): Nodes that had refused an old registry still collected its notes, and deleted the packs of live heads.
 - [CHK-3](CHK-3.md): A node on a registry that had been put back answered from before a durable write, with the same count of rollbacks.

@@ -35,22 +35,30 @@ func TestMain(m *testing.M) {
 		if err := cluster.StartShared(); err != nil {
 			return err
 		}
-		probe, err := os.ReadFile(filepath.Join(rig.Root, "test", "testdata", "probe.py"))
-		if err != nil {
-			return err
-		}
-		for _, args := range [][]string{
-			{"template", "create", template, "--rootfs", rig.PythonRootfs, "--agent", "--warm", "--", "python3", "-c", string(probe)},
-			{"template", "share", template},
-		} {
-			cmd := exec.Command(rig.Program, args...)
-			cmd.Env = append(os.Environ(), rig.ClientEnv(cluster.Info())...)
-			if out, err := cmd.CombinedOutput(); err != nil {
-				return fmt.Errorf("torpor %s %s: %w\n%s", args[0], args[1], err, out)
-			}
-		}
-		return nil
+		return makeTemplate(cluster)
 	})
+}
+
+func makeTemplate(c *rig.Cluster) error {
+	probe, err := os.ReadFile(filepath.Join(rig.Root, "test", "testdata", "probe.py"))
+	if err != nil {
+		return err
+	}
+	err = torpor(c, "template", "create", template, "--rootfs", rig.PythonRootfs, "--agent", "--warm", "--", "python3", "-c", string(probe))
+	if err != nil {
+		return err
+	}
+	return torpor(c, "template", "share", template)
+}
+
+// torpor runs a command as a cluster's admin.
+func torpor(c *rig.Cluster, args ...string) error {
+	cmd := exec.Command(rig.Program, args...)
+	cmd.Env = append(os.Environ(), rig.ClientEnv(c.Info())...)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("torpor %s %s: %w\n%s", args[0], args[1], err, out)
+	}
+	return nil
 }
 
 // admin returns a client that has seen nothing, and so expects no count of rollbacks.

@@ -171,10 +171,10 @@ type memory struct{ *volumetest.Disk }
 func (memory) WorkingSet(context.Context) ([]uint32, error) { return nil, nil }
 func (memory) MarkUsed([]uint32)                            {}
 
-func (m memory) Load(_ context.Context, pages []uint32, fn func(uint32, []byte) error) error {
+func (m memory) LoadRuns(_ context.Context, pages []uint32, fn func([]actor.PageRun) error) error {
 	page := make([]byte, actor.PageSize)
 	for _, n := range pages {
-		if err := errors.Join(m.ReadAt(page, int64(n)*actor.PageSize), fn(n, page)); err != nil {
+		if err := errors.Join(m.ReadAt(page, int64(n)*actor.PageSize), fn([]actor.PageRun{{First: n, Data: page}})); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@
 // stand-in for the sandboxes. It checks every answer, and says what each step cost. It needs root.
 //
 //	fleet [flags] STEP...
+//	fleet cells=3 [flags] STEP...   runs three such fleets behind a front; see cells.go
 //
 //	nodes=1000            starts or kills nodes until there are that many
 //	actors=2000000        registers actors until there are that many
@@ -56,6 +57,7 @@ func main() {
 		"driver": drive,
 		"node":   runNode,
 		"member": runMember,
+		"cells":  runCells,
 	}
 	run := roles[os.Getenv(roleVariable)]
 	if err := run(ctx, os.Args[1:]); err != nil {
@@ -74,7 +76,11 @@ func self(ctx context.Context, role string, args ...string) *exec.Cmd {
 
 // isolate gives the fleet a network of its own, so that it has every port, and its traffic can be counted.
 func isolate(ctx context.Context, args []string) error {
-	cmd := self(ctx, "driver", args...)
+	role := "driver"
+	if len(args) > 0 && strings.HasPrefix(args[0], "cells=") {
+		role = "cells"
+	}
+	cmd := self(ctx, role, args...)
 	cmd.Stdout = os.Stdout
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
@@ -105,6 +111,9 @@ func drive(ctx context.Context, args []string) error {
 	fmt.Printf("stand-in sandboxes; seed %d\n", o.seed)
 	for steps := flags.Args(); len(steps) > 0; steps = steps[1:] {
 		step := steps[0]
+		if err := f.awaitOtherCells(ctx); err != nil {
+			return err
+		}
 		before := f.measure()
 		result, err := runStep(ctx, f, t, step)
 		streamed, streamErr := f.streams.report()

@@ -38,7 +38,7 @@ const (
 )
 
 // addr returns the address of the ith process, in the range that begins at the port ports.
-func addr(ports, i int) string { return fmt.Sprintf("127.0.0.1:%d", ports+i) }
+func addr(ports, i int) string { return fmt.Sprintf("%s:%d", host(), ports+i) }
 
 func memberAddrs() (addrs []string) {
 	for i := range members {

@@ -21,8 +21,8 @@ var loanBugs = []bug{
 		step:   "loan: a page is no longer lent once its install has begun",
 		test:   "TestAPageIsNoLongerLentOnceItsInstallHasBegun",
 		in:     "beginInstall",
-		sound:  `b.writing |= set; p.stopLendingLocked(n, b, set)`,
-		broken: `b.writing |= set`,
+		sound:  `b.writing |= part.set; p.stopLendingLocked(part.n, b, part.set)`,
+		broken: `b.writing |= part.set`,
 	},
 	{
 		promise: 1, name: "loan-has-lowered-pages",

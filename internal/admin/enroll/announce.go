@@ -14,13 +14,13 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// A store server that holds data must say so to a registry that has been emptied: see registry.KeepAnnouncing.
-// Every server also keeps the list of servers: see registry.KeepStoreList.
+// A store server that holds data must say so to a registry that has been emptied: see storelist.KeepAnnouncing.
+// Every server also keeps the list of servers: see storelist.KeepStoreList.
 // The server's own process becomes SeaweedFS, so a second process, the announcer, does both for it.
 // The announcer reads its orders from a pipe whose other end the server holds, and so ends when the server does.
 
@@ -80,7 +80,7 @@ func RunAnnouncer(ctx context.Context, input io.Reader, followFormat func(dir st
 	dir := o.Server.Dir
 	var working errgroup.Group
 	working.Go(func() error {
-		return registry.KeepAnnouncing(ctx, o.Join, keys, o.Server, func() bool { return seaweed.HoldsData(dir) })
+		return storelist.KeepAnnouncing(ctx, o.Join, keys, o.Server, func() bool { return seaweed.HoldsData(dir) })
 	})
 	working.Go(func() error {
 		save := func(list actor.StoreList) error {
@@ -99,7 +99,7 @@ func RunAnnouncer(ctx context.Context, input io.Reader, followFormat func(dir st
 			list.Keeper = o.Server.Name
 			return roster.Keep(dir, list)
 		}
-		return registry.KeepStoreList(ctx, o.Join, keys, o.Server.Addr, roster.Kept(dir), save)
+		return storelist.KeepStoreList(ctx, o.Join, keys, o.Server.Addr, roster.Kept(dir), save)
 	})
 	return working.Wait()
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -35,7 +35,7 @@ func keepEnrolled(ctx context.Context, s actor.StoreServer, join []string, keys 
 		if len(instance) == 0 {
 			return
 		}
-		lost, err := registry.AwaitEnrolment(ctx, join, keys, s.Name, string(instance))
+		lost, err := storelist.AwaitEnrolment(ctx, join, keys, s.Name, string(instance))
 		if err != nil {
 			continue
 		}

@@ -42,9 +42,6 @@ func Launch(ctx context.Context, o Options) (*Running, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
 	cmd := exec.Command(o.Program, "up", "--dir", dir, "--port", "0", "--netns="+strconv.FormatBool(o.Netns), "--watch-stdin")
 	if o.Nodes != 0 {
 		cmd.Args = append(cmd.Args, "--nodes", strconv.Itoa(o.Nodes))
@@ -58,23 +55,37 @@ func Launch(ctx context.Context, o Options) (*Running, error) {
 	if _, err := cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
-	r := &Running{dir: dir}
-	if r.up, err = spawn(cmd, r.log()); err != nil {
+	r, err := startUp(cmd, dir)
+	if err != nil {
 		return nil, err
 	}
-	err = poll(ctx, func() (bool, error) {
-		if r.up.hasExited() {
-			return false, fmt.Errorf("torpor up ended before it served:\n%s", tail(r.log()))
-		}
-		info, err := Read(dir)
-		r.info = info
-		return err == nil && info.PID == r.up.Pid, nil
-	})
-	if err != nil {
+	if err := r.await(ctx); err != nil {
 		r.Stop() // Its error would only repeat err.
 		return nil, err
 	}
 	return r, nil
+}
+
+// startUp starts a `torpor up` of dir.
+func startUp(cmd *exec.Cmd, dir string) (_ *Running, err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	r := &Running{dir: dir}
+	r.up, err = spawn(cmd, r.log())
+	return r, err
+}
+
+// await returns once the cluster serves.
+func (r *Running) await(ctx context.Context) error {
+	return poll(ctx, func() (bool, error) {
+		if r.up.hasExited() {
+			return false, fmt.Errorf("torpor up ended before it served:\n%s", tail(r.log()))
+		}
+		info, err := Read(r.dir)
+		r.info = info
+		return err == nil && info.PID == r.up.Pid, nil
+	})
 }
 
 func (r *Running) log() string { return filepath.Join(r.dir, "up.log") }
@@ -188,6 +199,10 @@ func (r *Running) Ready(ctx context.Context, name string) error {
 // Stop sends SIGTERM to `torpor up`, and waits for it. It may be called again.
 func (r *Running) Stop() error {
 	r.up.Signal(syscall.SIGTERM) // This fails only if it has already ended.
+	return r.wait()
+}
+
+func (r *Running) wait() error {
 	<-r.up.exited
 	if r.up.err != nil {
 		return fmt.Errorf("torpor up: %w:\n%s", r.up.err, tail(r.log()))

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,11 +31,14 @@ type busyStore struct {
 	// everyBytes is how much is read between two moves.
 	everyBytes int
 	// lacking is an owner whose packs are said to have no good copy.
-	lacking       actor.UID
+	lacking actor.UID
+	// moveBytes is how much each move writes.
+	moveBytes     int
 	templateBytes atomic.Int64
 
 	mu        sync.Mutex
 	sinceMove int
+	counts    map[actor.PackID]int // counts says how often each pack's copies were counted.
 }
 
 func newBusyStore(t *testing.T, everyBytes int) *busyStore {
@@ -68,7 +73,9 @@ func newBusyStore(t *testing.T, everyBytes int) *busyStore {
 		}
 	}
 	write(8<<30, 24<<20)
-	s.move = func() { write(15<<30, 256<<10) }
+	s.moveBytes = 256 << 10
+	s.counts = map[actor.PackID]int{}
+	s.move = func() { write(15<<30, s.moveBytes) }
 	s.move()
 	return s
 }
@@ -93,6 +100,9 @@ func (s *busyStore) Read(ctx context.Context, id actor.PackID, off, n int, check
 }
 
 func (s *busyStore) Copies(ctx context.Context, id actor.PackID, check func([]byte) error) (int, error) {
+	s.mu.Lock()
+	s.counts[id]++
+	s.mu.Unlock()
 	data, _ := s.Read(ctx, id, 0, -1, nil)
 	if data == nil || id.Owner == s.lacking {
 		return 0, nil
@@ -124,5 +134,73 @@ func TestABusyActorIsToldOfItsTemplatesProblem(t *testing.T) {
 	// The template is read once to count its copies, and once through its index.
 	if read := s.templateBytes.Load(); read > 40<<20 {
 		t.Errorf("%d MiB were read of a template of 16 MiB", read>>20)
+	}
+}
+
+func TestACheckThatIsOvertakenVouchesForNoHeadThatLacksAPack(t *testing.T) {
+	ctx := t.Context()
+	s := newBusyStore(t, math.MaxInt)
+	s.moveBytes = 6 << 20
+	var lost actor.PackID
+	overtake := sync.OnceFunc(func() {
+		s.move()
+		lost = first(s.reg.Actors().Get(ctx, "busy")).Head.Root.Pack
+		lost.N = 0 // The save has two packs, and the last has its index.
+		must(s.Delete(ctx, lost))
+	})
+	st := hooked{s, func(id actor.PackID) {
+		if id.Owner != s.template {
+			overtake()
+		}
+	}}
+	problem := ""
+	must(0, Run(ctx, s.reg, st, testKey, 1, func(f Finding) { problem += f.Problem }))
+	if !strings.Contains(problem, lost.String()) {
+		t.Errorf("pack %s is lost, and the problem is %q", lost, problem)
+	}
+}
+
+func TestABusyActorIsToldOfALostPackThatItStillNeeds(t *testing.T) {
+	ctx := t.Context()
+	s := newBusyStore(t, 2<<20)
+	rec := first(s.reg.Actors().Get(ctx, "busy"))
+	// The moves replace only the packs of the last save. The first of the others has no part of the index, which a move must read.
+	packs := must(checkpoint.Packs(ctx, s.Counter, testKey, rec.Head.Root))
+	lost := packs[slices.IndexFunc(packs, func(id actor.PackID) bool { return id.Owner == rec.UID })]
+	must(s.Delete(ctx, lost))
+	if problem := s.problemOfActor(t); !strings.Contains(problem, lost.String()) {
+		t.Errorf("pack %s is lost, and the problem is %q", lost, problem)
+	}
+}
+
+func TestForksShareTheCountsOfTheirSourcesPacks(t *testing.T) {
+	ctx := t.Context()
+	s := newBusyStore(t, math.MaxInt)
+	source := first(s.reg.Actors().Get(ctx, "busy"))
+	packsOf := func(ctx context.Context, root actor.Root) (actor.PackSizes, error) {
+		return checkpoint.SizedPacks(ctx, s.Counter, testKey, root)
+	}
+	forks := actor.ForkTargets{Forks: []actor.ID{"a", "b", "c", "d", "e"}}
+	first(s.reg.Steps().Apply(ctx, must(s.reg.Forks().PlanFork(ctx, source, forks, packsOf))))
+	failed := func() (actors int) {
+		must(0, Run(ctx, s.reg, s, testKey, 1, func(f Finding) {
+			if f.Problem != "" {
+				actors++
+			}
+		}))
+		return actors
+	}
+
+	if actors := failed(); actors != 0 {
+		t.Errorf("%d sound actors have failed", actors)
+	}
+	for id := range must(packsOf(ctx, source.Head.Root)) {
+		if n := s.counts[id]; n < 1 || n > 2 {
+			t.Errorf("pack %s was counted %d times, want once for its owner and at most once for all the forks", id, n)
+		}
+	}
+	s.lacking = source.UID
+	if actors := failed(); actors != 6 {
+		t.Errorf("%d actors have failed, want the source and its five forks", actors)
 	}
 }

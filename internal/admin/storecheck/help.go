@@ -9,6 +9,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -26,7 +27,7 @@ type Helper struct {
 	Self  string
 	Nodes func() []string
 	// Open returns the store that a check is to read, and a function that closes it. It returns nil for a check of another store.
-	Open func(context.Context, registry.SharedCheck) (store.Counter, func())
+	Open func(context.Context, storelist.SharedCheck) (store.Counter, func())
 	// Pace slows the reads of a store, so that they leave room for the node's actors.
 	Pace func(store.Counter) store.Counter
 	Log  *slog.Logger
@@ -34,11 +35,11 @@ type Helper struct {
 
 // Run helps with each check until ctx ends. It does one part at a time.
 func (h Helper) Run(ctx context.Context) {
-	news := make(chan []registry.SharedCheck)
+	news := make(chan []storelist.SharedCheck)
 	var helping sync.WaitGroup
 	defer helping.Wait()
 	helping.Go(func() {
-		pass := func(checks []registry.SharedCheck) {
+		pass := func(checks []storelist.SharedCheck) {
 			select {
 			case news <- checks:
 			case <-ctx.Done():
@@ -73,7 +74,7 @@ func (h Helper) Run(ctx context.Context) {
 	}
 }
 
-func (h Helper) keepHelping(ctx context.Context, check registry.SharedCheck, turn *sync.Mutex) {
+func (h Helper) keepHelping(ctx context.Context, check storelist.SharedCheck, turn *sync.Mutex) {
 	for ok := true; ok; ok = wait.Sleep(ctx, helpEvery) == nil {
 		nodes := h.Nodes()
 		first := slices.Index(nodes, h.Self)
@@ -91,7 +92,7 @@ func (h Helper) keepHelping(ctx context.Context, check registry.SharedCheck, tur
 }
 
 // doPart does a part that has no result yet.
-func (h Helper) doPart(ctx context.Context, check registry.SharedCheck, number int, turn *sync.Mutex) error {
+func (h Helper) doPart(ctx context.Context, check storelist.SharedCheck, number int, turn *sync.Mutex) error {
 	turn.Lock()
 	defer turn.Unlock()
 	if done, err := h.Registry.StoreChecks().IsPartChecked(ctx, check, number); done || err != nil {
@@ -115,7 +116,7 @@ func (h Helper) doPart(ctx context.Context, check registry.SharedCheck, number i
 }
 
 // endIfUnwanted ends a check that is stale, or is the proof of a retirement that is over.
-func (h Helper) endIfUnwanted(ctx context.Context, check registry.SharedCheck) error {
+func (h Helper) endIfUnwanted(ctx context.Context, check storelist.SharedCheck) error {
 	if ended, err := endIfStale(ctx, h.Registry, check); ended || err != nil || len(check.Leaving) == 0 {
 		return err
 	}
@@ -143,7 +144,7 @@ func (c *checker) learnTemplateOf(ctx context.Context, rec actor.Record) error {
 	if _, known := c.templates[t.UID]; known || err != nil {
 		return err
 	}
-	done := newProgress()
+	done := newProgress(t.UID)
 	f, _ := c.checkTemplate(ctx, Finding{Kind: "template", Name: t.Name}, t, done)
 	c.templates[t.UID] = checkedTemplate{f, done}
 	return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -75,7 +76,7 @@ type Leader struct {
 	Store    store.Counter
 	Key      *checkpoint.Key
 	// Check says what is wanted. Run fills in its name, its time and its parts.
-	Check registry.SharedCheck
+	Check storelist.SharedCheck
 	// Tell is given news of a check that has several parts.
 	Tell func(news string)
 	// InNode is set in a node, which checks one actor at a time.
@@ -87,7 +88,7 @@ type Leader struct {
 }
 
 // NameOf returns the name under which a check is shared.
-func NameOf(c registry.SharedCheck) string {
+func NameOf(c storelist.SharedCheck) string {
 	sum := sha256.New()
 	fmt.Fprintln(sum, c.Store, c.Want)
 	for _, s := range c.Leaving {
@@ -136,7 +137,7 @@ func (l Leader) Run(ctx context.Context) (Summary, error) {
 }
 
 // open returns the check that is under way, or a new one. A check of one part is not put in the registry.
-func (l Leader) open(ctx context.Context) (registry.SharedCheck, error) {
+func (l Leader) open(ctx context.Context) (storelist.SharedCheck, error) {
 	check := l.Check
 	check.Name = NameOf(check)
 	check.Began = time.Now()
@@ -165,7 +166,7 @@ func (l Leader) open(ctx context.Context) (registry.SharedCheck, error) {
 }
 
 // endIfStale ends a check that has made no progress for keptFor, and reports whether it did.
-func endIfStale(ctx context.Context, reg *registry.Registry, check registry.SharedCheck) (bool, error) {
+func endIfStale(ctx context.Context, reg *registry.Registry, check storelist.SharedCheck) (bool, error) {
 	if time.Since(check.Began) < keptFor {
 		return false, nil
 	}
@@ -200,11 +201,11 @@ func (l Leader) cut(ctx context.Context) (ends []actor.ID, _ error) {
 
 // finishParts does parts until all have results, and returns those. It remembers the results that it has seen,
 // since another leader of the same check may end it.
-func (l Leader) finishParts(ctx context.Context, c *checker, check registry.SharedCheck) (map[int]registry.CheckedPart, error) {
+func (l Leader) finishParts(ctx context.Context, c *checker, check storelist.SharedCheck) (map[int]storelist.CheckedPart, error) {
 	total := len(check.Ends) + 1
 	var mu sync.Mutex
-	parts := map[int]registry.CheckedPart{}
-	note := func(more map[int]registry.CheckedPart) {
+	parts := map[int]storelist.CheckedPart{}
+	note := func(more map[int]storelist.CheckedPart) {
 		mu.Lock()
 		defer mu.Unlock()
 		maps.Copy(parts, more)
@@ -243,7 +244,7 @@ func (l Leader) finishParts(ctx context.Context, c *checker, check registry.Shar
 		if err != nil {
 			return nil, err
 		}
-		note(map[int]registry.CheckedPart{number: part})
+		note(map[int]storelist.CheckedPart{number: part})
 		look(ctx)
 	}
 	return parts, nil
@@ -251,8 +252,8 @@ func (l Leader) finishParts(ctx context.Context, c *checker, check registry.Shar
 
 // checkPart checks the actors of one part, and calls failed for each that has a problem.
 func (c *checker) checkPart(
-	ctx context.Context, check registry.SharedCheck, number int, failed func(Finding),
-) (registry.CheckedPart, error) {
+	ctx context.Context, check storelist.SharedCheck, number int, failed func(Finding),
+) (storelist.CheckedPart, error) {
 	var after, last actor.ID
 	if number > 0 {
 		after = check.Ends[number-1]
@@ -260,7 +261,7 @@ func (c *checker) checkPart(
 	if number < len(check.Ends) {
 		last = check.Ends[number]
 	}
-	part := registry.CheckedPart{Copies: math.MaxInt32}
+	part := storelist.CheckedPart{Copies: math.MaxInt32}
 	err := c.checkActors(ctx, after, last, func(f Finding) { addTo(&part, f, failed) })
 	part.Ended = time.Now()
 	return part, cmp.Or(context.Cause(ctx), err)
@@ -268,8 +269,8 @@ func (c *checker) checkPart(
 
 // recheckPart is checkPart for only those actors that have failed before.
 func (c *checker) recheckPart(
-	ctx context.Context, check registry.SharedCheck, number int, part registry.CheckedPart, failed func(Finding),
-) (registry.CheckedPart, error) {
+	ctx context.Context, check storelist.SharedCheck, number int, part storelist.CheckedPart, failed func(Finding),
+) (storelist.CheckedPart, error) {
 	if part.TooMany {
 		return c.checkPart(ctx, check, number, failed)
 	}
@@ -294,7 +295,7 @@ func (c *checker) recheckPart(
 	return part, context.Cause(ctx)
 }
 
-func addTo(part *registry.CheckedPart, f Finding, failed func(Finding)) {
+func addTo(part *storelist.CheckedPart, f Finding, failed func(Finding)) {
 	if f.Problem == "" {
 		part.Sound++
 		part.Copies = min(part.Copies, f.Copies)

@@ -6,12 +6,12 @@ import (
 	"math"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
 )
 
-// Groups returns the groups that pick chooses, as registry.SharedCheck has them.
+// Groups returns the groups that pick chooses, as storelist.SharedCheck has them.
 func Groups(pick func(seaweed.Group) bool) []byte {
 	bits := make([]byte, (math.MaxUint16+1)/8)
 	for group := range math.MaxUint16 + 1 {
@@ -25,7 +25,7 @@ func Groups(pick func(seaweed.Group) bool) []byte {
 // scoped is a store in which only the packs of a check's groups are read. The others pass for whole if they can be found.
 type scoped struct {
 	store.Counter
-	check registry.SharedCheck
+	check storelist.SharedCheck
 }
 
 // needsNoServer reports whether the check is a retirement's, and the pack can only be in the cold tier.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/storage/store/seaweed"
@@ -21,7 +21,7 @@ func TestAPackOfAnotherGroupIsOnlyLookedFor(t *testing.T) {
 	own, other := pack(1), pack(2)
 	must(0, st.Put(ctx, own, []byte("own")))
 	must(0, st.Put(ctx, other, []byte("other")))
-	s := scoped{st, registry.SharedCheck{Want: 1, Groups: Groups(func(g seaweed.Group) bool { return g == seaweed.GroupOfPack(own) })}}
+	s := scoped{st, storelist.SharedCheck{Want: 1, Groups: Groups(func(g seaweed.Group) bool { return g == seaweed.GroupOfPack(own) })}}
 	read := ""
 	note := func(data []byte) error {
 		read += string(data)
@@ -64,7 +64,7 @@ func TestARetirementProvesColdActorsWithoutTheBucket(t *testing.T) {
 
 	problems := func() map[string]string {
 		found := map[string]string{}
-		leaving := scoped{st, registry.SharedCheck{Want: 1, Leaving: []actor.StoreServer{{Name: "a"}}}}
+		leaving := scoped{st, storelist.SharedCheck{Want: 1, Leaving: []actor.StoreServer{{Name: "a"}}}}
 		must(0, Run(ctx, reg, leaving, testKey, 1, func(f Finding) {
 			if f.Problem != "" {
 				found[f.Name] = f.Problem

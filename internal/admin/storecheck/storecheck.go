@@ -47,6 +47,9 @@ type checker struct {
 	templates map[actor.UID]checkedTemplate
 	// inNode is set in a node, which has little RAM to spare. It checks one actor at a time, and adds to templates as it goes.
 	inNode bool
+
+	// inherited has the counts of the packs that a checkpoint has of another owner, which all the forks of one source share.
+	inherited sharedCounts
 }
 
 func newChecker(reg *registry.Registry, st store.Counter, key *checkpoint.Key, want int) *checker {
@@ -60,12 +63,13 @@ type checkedTemplate struct {
 
 // progress is what has been learnt of the packs of one template, or of one actor's heads.
 type progress struct {
+	owner    actor.UID             // owner is that template or actor.
 	copies   map[actor.PackID]int  // copies has the latest count of each pack.
 	verified map[actor.PackID]bool // verified has the packs whose pages have been read through an index.
 }
 
-func newProgress() progress {
-	return progress{copies: map[actor.PackID]int{}, verified: map[actor.PackID]bool{}}
+func newProgress(owner actor.UID) progress {
+	return progress{owner: owner, copies: map[actor.PackID]int{}, verified: map[actor.PackID]bool{}}
 }
 
 // checkAll calls report, one at a time, for each template and each actor. Fewer than
@@ -83,7 +87,7 @@ func (c *checker) checkTemplates(ctx context.Context, report func(Finding)) erro
 		return err
 	}
 	for _, t := range templates {
-		done := newProgress()
+		done := newProgress(t.UID)
 		f, _ := c.checkTemplate(ctx, Finding{Kind: "template", Name: t.Name}, t, done)
 		if f.Problem != "" {
 			now, err := c.registry.Garbage().Owner(ctx, t.UID)
@@ -152,7 +156,7 @@ func eachActor(ctx context.Context, reg *registry.Registry, after, last actor.ID
 // checkActor checks one actor's head and fallbacks. The collector deletes the packs that only older ones used. So it believes a problem
 // only if those have not changed meanwhile, or if a pack lacks copies twice in a row. exists is false if the actor has been deleted.
 func (c *checker) checkActor(ctx context.Context, rec actor.Record) (f Finding, exists bool, err error) {
-	done := newProgress()
+	done := newProgress(rec.UID)
 	var short []actor.PackID
 	for range maxHeadMoves {
 		f = Finding{Kind: "actor", Name: string(rec.ID), Checkpoint: rec.Head.Epoch, Build: rec.Head.Build}
@@ -241,7 +245,12 @@ func (c *checker) checkPacks(ctx context.Context, f Finding, root actor.Root, pa
 		copies[i] = done.copies[id]
 		if copies[i] < c.want {
 			work.Go(func() error {
-				copies[i], errs[i] = c.goodCopies(ctx, id)
+				count := func() (int, error) { return c.goodCopies(ctx, id) }
+				if id.Owner == done.owner {
+					copies[i], errs[i] = count()
+				} else {
+					copies[i], errs[i] = c.inherited.count(id, c.want, count)
+				}
 				return errs[i]
 			})
 		}

@@ -113,8 +113,21 @@ func (a *Authority) verify(text string) (g Grant, ok bool) {
 	if len(text) > maxTokenSize || !hmac.Equal([]byte(signature), []byte(a.sign(signed))) {
 		return Grant{}, false
 	}
-	data, err := encoding.DecodeString(strings.TrimPrefix(signed, tokenPrefix))
-	return g, err == nil && json.Unmarshal(data, &g) == nil
+	return Claim(text)
+}
+
+// Claim returns the grant that a text claims to have, and checks no signature. It is only for choosing who is to check the token.
+func Claim(text string) (g Grant, ok bool) {
+	signed, _, _ := strings.Cut(text, ".")
+	encoded, ok := strings.CutPrefix(signed, tokenPrefix)
+	if !ok || len(text) > maxTokenSize {
+		return Grant{}, false
+	}
+	data, err := encoding.DecodeString(encoded)
+	if err != nil || json.Unmarshal(data, &g) != nil {
+		return Grant{}, false
+	}
+	return g, true
 }
 
 // While returns a context that ends, with an *actor.Error as its cause, once g has expired or

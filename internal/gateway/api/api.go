@@ -374,6 +374,12 @@ func (s *server) report(w http.ResponseWriter, r *http.Request, err error) {
 			s.Log.Error("request failed", "error", err)
 		}
 	}
+	s.noteIfRefusal(r, statuses[code], code, err)
+	Refuse(w, code, err)
+}
+
+// Refuse writes an error in the API's form.
+func Refuse(w http.ResponseWriter, code actor.Code, err error) {
 	if code == actor.NotDelivered || code == actor.Overloaded || code == actor.Unconfirmed {
 		// The delay is random, so that clients who were refused together do not all come back together.
 		w.Header().Set("Retry-After", strconv.Itoa(1+rand.IntN(2)))
@@ -385,7 +391,6 @@ func (s *server) report(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	status := statuses[code]
-	s.noteIfRefusal(r, status, code, err)
 	w.Header().Set(peer.HeaderError, string(code))
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(status)

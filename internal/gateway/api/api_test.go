@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/telemetry/metrics"
 	"github.com/torpor-dev/torpor/internal/telemetry/overview"
 )
@@ -23,7 +24,8 @@ func newServer(t testing.TB) (*server, string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New(Config{Tokens: token.New(keys, new(registry.Registry).Tokens()), Metrics: metrics.New()}).(*server), keys.Token()
+	nothing := &registry.Registry{Client: new(kv.Client)}
+	return New(Config{Tokens: token.New(keys, nothing.Tokens()), Metrics: metrics.New()}).(*server), keys.Token()
 }
 
 func TestASlowCreationHoldsUpNoRequest(t *testing.T) {

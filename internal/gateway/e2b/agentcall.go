@@ -67,6 +67,12 @@ func (s *Server) serveAgent(w http.ResponseWriter, r *http.Request, id actor.ID)
 			err = actor.Errorf(actor.NotFound, "the call ended before the stream completed, since %v", err)
 		}
 	}
+	s.endAgentCall(out, r, id, err)
+}
+
+// endAgentCall reports the error of a call into an E2B sandbox, unless it is nil.
+func (s *Server) endAgentCall(out *clientResponse, r *http.Request, id actor.ID, err error) {
+	w := out.w
 	switch {
 	case isStream(r):
 		if err != nil {

@@ -246,8 +246,12 @@ func (s *Server) serveWithGrant(r *http.Request, g token.Grant, serve func(*http
 
 // tokenIn returns the token in an API key or an access token. A key may have it in hexadecimal, since some SDKs take no other.
 func (s *Server) tokenIn(text string) string {
+	return unwrapToken(text, s.Tokens.IsOurs)
+}
+
+func unwrapToken(text string, isToken func(string) bool) string {
 	text, _, _ = strings.Cut(strings.TrimPrefix(text, keyPrefix), clientMark)
-	if decoded, err := hex.DecodeString(text); err == nil && s.Tokens.IsOurs(string(decoded)) {
+	if decoded, err := hex.DecodeString(text); err == nil && isToken(string(decoded)) {
 		return string(decoded)
 	}
 	return text

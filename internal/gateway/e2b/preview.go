@@ -3,6 +3,7 @@ package e2b
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"maps"
 	"net"
 	"net/http"
@@ -38,7 +39,7 @@ func (s *Server) takeTokens(h http.Header) (texts []string) {
 	for _, name := range tokenHeaders {
 		h[name] = slices.DeleteFunc(h[name], func(value string) bool {
 			before := len(texts)
-			for word := range strings.FieldsFuncSeq(value, func(c rune) bool { return c == ' ' || c == '\t' || c == ',' }) {
+			for word := range wordsIn(value) {
 				if s.Tokens.IsOurs(s.tokenIn(word)) {
 					texts = append(texts, word)
 				}
@@ -50,6 +51,11 @@ func (s *Server) takeTokens(h http.Header) (texts []string) {
 		}
 	}
 	return texts
+}
+
+// wordsIn splits the value of one of the tokenHeaders.
+func wordsIn(value string) iter.Seq[string] {
+	return strings.FieldsFuncSeq(value, func(c rune) bool { return c == ' ' || c == '\t' || c == ',' })
 }
 
 // ofOneAttempt has the headers that say how a request travels, and not who asks or for what. A retry may change them.

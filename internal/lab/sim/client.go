@@ -37,6 +37,7 @@ type request struct {
 
 	latency time.Duration // latency leaves out the hold. It is forever if the request was never served.
 	from    string        // from is the answer's Torpor-Woke-From.
+	far     bool          // far is set if the node that answered has no copy of the actor's packs.
 }
 
 // call is one try at a request, through one router.
@@ -122,6 +123,7 @@ func (c *call) reply(answer *checker.Answer, code actor.Code) {
 					m.woken++
 				}
 				c.simActor.lastNode = n.byName[op.Node].node
+				c.far = !c.simActor.lastNode.near(c.simActor)
 			}
 			c.end()
 		default:

@@ -25,6 +25,7 @@ type Config struct {
 	Nodes, Workers int // Workers is the sum over all nodes.
 	Cores          int // Cores is the count on each node.
 	Slow           int // Slow is how many of the machines compute at half speed.
+	Apart          int // Apart is how many of each actor's three copies are on store servers that have no node beside them.
 	// NodeMemory is the RAM for a node's guests. At zero, all nodes together hold a fifth of the active actors.
 	NodeMemory, NodeCache int64
 	Link, Disk            float64 // These are each machine's, in bytes a second.
@@ -58,6 +59,8 @@ type Shape struct {
 	WorkingSet, Fresh int64
 	Faults            int
 	Stored            int64 // Stored is what each request adds to the next checkpoint.
+	// FileFaults is how many serial reads of files each request makes at new places. Unlike memory, files are never all in RAM.
+	FileFaults int
 }
 
 // Costs are the times that things take on an idle machine. journal/simulator.md says where each is from.
@@ -166,6 +169,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("%d workers cannot be on %d nodes: give at least one node, and a worker for each", c.Workers, c.Nodes)
 	case c.Slow < 0 || c.Slow > c.Nodes:
 		return errors.New("--slow must be from 0 to --nodes")
+	case c.Apart < 0 || c.Apart > copies:
+		return fmt.Errorf("--apart must be from 0 to %d", copies)
 	case c.Active < 1 || c.Active > c.Registered:
 		return errors.New("--active must be from 1 to --registered")
 	case c.Scenario == "storm" && (c.Storm < 1 || c.Storm > c.Registered-c.Active):
@@ -176,8 +181,8 @@ func (c *Config) complete() error {
 		return errors.New("--duration must be at least 1s, --lease at least 100ms, and no time may be negative")
 	case !(c.Rate > 0 && c.Link > 0 && c.Disk > 0) || c.Cores < 1 || c.Hold < 0 || c.Scenario == "thrash" && c.Hold == 0:
 		return errors.New("--rate, --hold, --cores, --link and --disk must be above zero")
-	case a.WorkingSet < 1 || a.Stored < 1 || a.Faults < 0 || a.WorkingSet > a.Memory:
-		return errors.New("--working-set must be at most --actor-memory, and --faults not negative")
+	case a.WorkingSet < 1 || a.Stored < 1 || a.Faults < 0 || a.FileFaults < 0 || a.WorkingSet > a.Memory:
+		return errors.New("--working-set must be at most --actor-memory, and no count of faults negative")
 	}
 	if c.NodeMemory == 0 {
 		// This is the least that a woken actor holds, so RAM never has room for more than a fifth of the actors.

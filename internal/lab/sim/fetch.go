@@ -5,6 +5,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/lifecycle"
+	"github.com/torpor-dev/torpor/internal/policy/placement"
 	"github.com/torpor-dev/torpor/internal/policy/schedule"
 )
 
@@ -21,6 +22,32 @@ type arrival struct {
 func (n *node) arrivalOf(s *simActor, root actor.Root) arrival {
 	cold := !n.near(s) && !n.cache.has(s, root)
 	return arrival{root: root, far: !n.near(s), cold: cold, fresh: !cold && n.fetched[root]}
+}
+
+// minds reports whether the node applies the rules of policy/placement/home.go to an actor.
+func (n *node) minds(s *simActor) bool {
+	return !n.cfg.naive && !n.cfg.oldProtocol && placement.IsLarge(s.rec)
+}
+
+func (n *node) siteOf(s *simActor) placement.Site {
+	return placement.Site{Far: !n.near(s), Homes: len(s.machines)}
+}
+
+// readFiles makes a request's reads of files, and then judges its waits. memory is how long it has waited for that.
+func (g *guest) readFiles(t *task, memory time.Duration, fromPacks bool) {
+	n, s := g.node, g.simActor
+	began := n.now
+	if count := n.cfg.Actor.FileFaults; count > 0 {
+		n.fault(t, s, count, int64(count)*frameSize)
+	}
+	if !n.minds(s) {
+		return
+	}
+	waits := placement.Waits{Memory: memory, Files: n.now - began}
+	if fromPacks {
+		n.strayCosts.Observe(s.rec, n.siteOf(s), g.stalled+waits.Files, n.time())
+	}
+	g.goesHome = placement.GoesHome(n.siteOf(s), waits, float64(g.lacks())/float64(g.ramBytes+g.lacks()))
 }
 
 // stepFetch gets a cold actor's bytes before it has a worker or a lease, if the scheduler says so.

@@ -40,6 +40,7 @@ type guest struct {
 	ramBytes int64   // ramBytes is its bytes of RAM on the top rung.
 	unsaved  int64   // unsaved is the bytes that its next checkpoint will store.
 	crashed  bool
+	goesHome bool // goesHome is as in lifecycle.Facts.
 	loading  bool // loading is set from its start until its first request has its pages.
 
 	tool    *task // tool is the task of the request whose tool is computing, or nil.
@@ -114,7 +115,8 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 	if g.lacks() > 0 || g.arrived != nil {
 		n.fault(t, s, shape.Faults, shape.Fresh)
 	}
-	if g.arrived != nil {
+	fromPacks := g.arrived != nil
+	if fromPacks {
 		g.arrived.wait(t, forever)
 		g.arrived = nil
 		if !n.cache.has(s, g.root) {
@@ -124,6 +126,7 @@ func (g *guest) work(x *exchange, e *ledgerEntry) string {
 	}
 	g.grow(shape.Fresh)
 	g.stalled += n.now - began
+	g.readFiles(t, n.now-began, fromPacks)
 	if g.loading && x.r.guest == g {
 		x.r.endLoading()
 		g.runTool(x, 0)

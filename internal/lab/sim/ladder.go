@@ -170,6 +170,7 @@ func (r *localActor) endMove(f *lifecycle.Facts) {
 	if m.kind == schedule.Fill {
 		r.node.cache.add(r.simActor, g.root, g.lacks(), r.node.cfg.Actor.Memory)
 		g.grow(g.lacks())
+		r.node.meter.fills++
 	} else if f.Stopped() {
 		r.turns.LoweredAt = f.Now
 	}
@@ -203,8 +204,15 @@ func (r *localActor) recordWakeCost() {
 		n.costs.ObserveUse(kind, own)
 		n.costs.ObserveWake(uid, kind, g.wokeFrom, g.stalled)
 	}
+	if g.wokeFrom == schedule.Closed {
+		n.costs.ObserveOneWake(kind, own.Holds)
+	}
 	g.transient = !lifecycle.LikelyToStay(n.costs.ArrivalsSince(uid), g.holds(schedule.Parked), n.table.Memory())
-	fits := g.lacks() > 0 && g.ramBytes+g.lacks() <= n.table.Memory()/2
+	room := lifecycle.Room{
+		Whole: g.ramBytes + g.lacks(), Sandbox: g.holds(schedule.Parked), Touched: g.ramBytes, OneWake: n.costs.OneWake(kind),
+		Others: n.table.Held() - g.ramBytes, Memory: n.table.Memory(),
+	}
+	fits := g.lacks() > 0 && room.Whole <= room.Memory/2 && room.WorthItsRoom()
 	g.costly = regular && fits && !g.transient && lifecycle.WorthFilling(own, n.costs.Heaviest(kind), g.lacks())
 	n.costs.ObserveSleep(uid, g.wokeFrom)
 }

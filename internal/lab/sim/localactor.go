@@ -110,6 +110,7 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 		Yielded:         r.yielded,
 		Turns:           r.turns,
 		Movable:         r.movable,
+		GoesHome:        r.guest != nil && r.guest.goesHome,
 		Fence:           r.fence,
 		Moving:          r.move != nil,
 		FillReasons:     lifecycle.FillReasons{Costly: r.guest != nil && r.guest.costly},
@@ -123,6 +124,7 @@ func (r *localActor) observe(f *lifecycle.Facts) {
 	}
 	if l := r.head(); l != nil {
 		f.Head = r.withLimitedWait(l)
+		f.Refetch = max(f.Refetch, l.homeWait)
 	}
 	if inc := r.inc; inc != nil {
 		inc.UploadEnded = inc.save != nil && inc.save.done
@@ -401,6 +403,7 @@ func (r *localActor) wake(l *queuedRequest) {
 		return
 	}
 	now := r.node.time()
+	delete(r.node.homebound, r.simActor)
 	r.frozen = false
 	r.inc.Resting = false
 	r.turns = lifecycle.Turns{}
@@ -452,6 +455,9 @@ func (r *localActor) apply(s ownership.Step) bool {
 	inc.rec = rec
 	if !rec.Held() {
 		r.cachedRoot = rec.Head.Root
+		if r.guest.goesHome {
+			r.node.homebound[r.simActor] = true
+		}
 		if r.pause != nil {
 			r.pause.tell(0, checkpointed(rec), nil)
 		}

@@ -29,6 +29,7 @@ type meter struct {
 	// fromPacks has the numbers of the calls that woke their actors from packs. Torpor-Woke-From says "disk" for an image too.
 	fromPacks  []int
 	stepsAside int
+	fills      int
 
 	counters          // These count from the start of the run.
 	spent    counters // spent is their growth between from and to.
@@ -159,6 +160,9 @@ func (w *world) addLatencies(o *Outcome) {
 		for _, name := range []string{"all", r.from, r.group} {
 			rows[name] = append(rows[name], r.latency)
 		}
+		if r.far {
+			rows["far"] = append(rows["far"], r.latency)
+		}
 		if r.from != "running" {
 			rows["wakes"] = append(rows["wakes"], r.latency)
 		}
@@ -169,7 +173,7 @@ func (w *world) addLatencies(o *Outcome) {
 			m.moment(r.due+r.latency+r.template.Work.Sleep).Answered++
 		}
 	}
-	for _, name := range []string{"all", "wakes", "running", "memory", "disk", "remote", "storm", "stalled", "bystanders"} {
+	for _, name := range []string{"all", "wakes", "running", "memory", "disk", "remote", "far", "storm", "stalled", "bystanders"} {
 		if len(rows[name]) > 0 {
 			o.Rows = append(o.Rows, newRow(name, rows[name]))
 		}

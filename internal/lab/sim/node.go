@@ -47,10 +47,12 @@ type node struct {
 	sizes      schedule.Sizes[actor.UID]
 	costs      schedule.Costs[actor.UID]
 	lengths    schedule.Lengths[actor.UID]
-	replanning bool          // replanning is set while a plan is due because a waiter lacks RAM.
-	planned    time.Duration // planned is when the scheduler last ran.
-	planning   bool          // planning is set while its next run has been put off.
-	waiting    int           // waiting counts the local actors that want a worker, and have none.
+	strayCosts placement.StrayCosts
+	homebound  map[*simActor]bool // homebound has the strays that were released in order to go home.
+	replanning bool               // replanning is set while a plan is due because a waiter lacks RAM.
+	planned    time.Duration      // planned is when the scheduler last ran.
+	planning   bool               // planning is set while its next run has been put off.
+	waiting    int                // waiting counts the local actors that want a worker, and have none.
 
 	// These belong to the node's client of the store.
 	fetched      map[actor.Root]bool        // fetched has the checkpoints that were fetched without a worker, and not yet woken.
@@ -72,6 +74,7 @@ func (w *world) boot(m *machine, workers int) {
 		queues:    map[*simActor]*actorQueue{},
 		suspects:  map[actor.Holder]time.Duration{},
 		actors:    map[actor.UID]*localActor{},
+		homebound: map[*simActor]bool{},
 		fetched:   map[actor.Root]bool{},
 		silent:    map[*machine]time.Duration{},
 	}
@@ -127,6 +130,8 @@ type queuedRequest struct {
 	lifecycle.Request
 	r    *localActor
 	slot mailbox.QueuedRequest[*queuedRequest]
+	// homeWait is how long it waits for a worker here, rather than stray.
+	homeWait time.Duration
 }
 
 func turnBack(slots []*mailbox.QueuedRequest[*queuedRequest], reason peer.Reason) {
@@ -154,6 +159,13 @@ func (n *node) serve(a *attempt) {
 	if a.Remembered && (l.r == nil || l.r.inc == nil || l.r.inc.Fence != l.Fence) {
 		a.turnBack(peer.Stale)
 		return
+	}
+	if a.IfWarm && n.homebound[s] && (l.r == nil || l.r.mailbox.Len() == 0) {
+		a.turnBack(peer.Busy)
+		return
+	}
+	if n.minds(s) {
+		l.homeWait = n.strayCosts.WorkerWait(s.rec, n.siteOf(s), n.waiting, n.self.Workers, now)
 	}
 	if l.r == nil {
 		computing := 0
@@ -224,6 +236,7 @@ func (n *node) serve(a *attempt) {
 
 // drop closes an actor's frozen copy, if this node has one.
 func (n *node) drop(s *simActor) {
+	delete(n.homebound, s)
 	if r := n.actors[s.uid]; r != nil {
 		r.dropped = true
 		r.notify()

@@ -26,7 +26,7 @@ type simActor struct {
 	id       actor.ID
 	uid      actor.UID
 	servers  []*machine // servers are in the order in which its packs prefer them.
-	machines []string   // machines has the names of its group, which is the first three servers.
+	machines []string   // machines has the names of those of its group that a node can read without a network.
 
 	rec     actor.Record
 	entries []actor.Entry
@@ -53,7 +53,7 @@ type saved struct {
 }
 
 // group returns the machines that hold the actor's packs.
-func (s *simActor) group() []*machine { return s.servers[:len(s.machines)] }
+func (s *simActor) group() []*machine { return s.servers[:min(copies, len(s.servers))] }
 
 // simActor returns the ith registered actor. All begin alike, asleep in the store, so one is made only when it is first asked for.
 func (w *world) simActor(i int) *simActor {
@@ -68,11 +68,12 @@ func (w *world) simActor(i int) *simActor {
 			s.servers = append(s.servers, m)
 		}
 	}
-	for _, m := range s.servers[:min(copies, len(s.servers))] {
+	for _, m := range s.servers[:min(copies-w.cfg.Apart, len(s.servers))] {
 		s.machines = append(s.machines, m.name)
 	}
 	head := actor.Head{Epoch: 1, Root: actor.Root{Pack: actor.PackID{Owner: s.uid, Fence: 1}}}
 	s.rec = actor.Record{ID: s.id, UID: s.uid, Template: "agent", Revision: 1, Fence: 2, Epoch: 1, Head: head}
+	s.rec.Usage.Stored = w.cfg.Actor.Memory
 	s.saved = []saved{{root: head.Root}}
 	w.simActors[i] = s
 	w.touched = append(w.touched, s)

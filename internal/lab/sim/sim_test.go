@@ -225,3 +225,17 @@ func TestGuestsThatGrowTakeTurnsAndWakeFromEveryRung(t *testing.T) {
 		t.Errorf("the wakes by rung were %v, and %d guests stepped aside", m.rises, m.stepsAside)
 	}
 }
+
+// These guests use a small part of their memory. To fill them pays only while no other has to make way.
+func TestGuestsAreFilledOnlyOnNodesWithRAMToSpare(t *testing.T) {
+	t.Parallel()
+	fills := func(nodeMemory int64) int {
+		c := small("steady")
+		c.Length = 3 * time.Minute
+		c.NodeMemory = nodeMemory
+		return play(t, c).meter.fills
+	}
+	if crowded, roomy := fills(3<<30), fills(64<<30); roomy < 50 || crowded > roomy/3 {
+		t.Errorf("crowded nodes made %d fills, and roomy ones %d", crowded, roomy)
+	}
+}

@@ -19,6 +19,8 @@ const (
 
 	// Real reads are smaller, and many are sent together. Larger ones make the simulation faster.
 	readSize, packSize = 4 << 20, 4 << 20
+	// frameSize is what one fault of a file reads.
+	frameSize = 64 << 10
 	// faultRuns is how many times a request's serial faults sample the queues.
 	faultRuns = 3
 )
@@ -56,7 +58,7 @@ func (n *node) transferInTurn(q *iopriority.Queue, r *iopriority.Request, transf
 }
 
 // near reports whether the node's machine has a copy of the actor's packs.
-func (n *node) near(s *simActor) bool { return slices.Contains(s.group(), n.machine) }
+func (n *node) near(s *simActor) bool { return slices.Contains(s.machines, n.name) }
 
 // read gets bytes of an actor from the store: from this machine's disk if it can.
 func (n *node) read(s *simActor, class iopriority.Class, since time.Time, bytes int64, done func()) {

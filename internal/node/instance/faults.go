@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,28 @@ type progress struct {
 	open atomic.Int64 // open counts the reads in progress.
 	done atomic.Int64 // done counts the reads that have ended.
 	seen atomic.Int64 // seen is done as of the last call of stalled.
+
+	mu        sync.Mutex    // mu guards the fields below, and the changes of open.
+	busy      time.Duration // busy is for how long any read was open, until busySince.
+	busySince time.Time
+}
+
+// addOpen changes the count of reads in progress.
+func (p *progress) addOpen(n int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	if p.open.Add(n) > n {
+		p.busy += now.Sub(p.busySince)
+	}
+	p.busySince = now
+}
+
+// busyTime returns for how long any read has been open. Reads that overlap count once.
+func (p *progress) busyTime() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.busy
 }
 
 // stalled reports whether a read is open, and none has ended since the last call.
@@ -30,10 +53,10 @@ func (p *progress) stalled() bool {
 
 func (d timedDisk) ReadAt(p []byte, off int64) error {
 	began := time.Now()
-	d.reads.open.Add(1)
+	d.reads.addOpen(1)
 	err := d.Device.ReadAt(p, off)
 	d.reads.done.Add(1)
-	d.reads.open.Add(-1)
+	d.reads.addOpen(-1)
 	d.metrics.Faults.WithLabelValues("disk").Inc()
 	d.metrics.FaultSeconds.WithLabelValues("disk").Add(time.Since(began).Seconds())
 	d.metrics.LoadedBytes.WithLabelValues("disk").Add(float64(len(p)))

@@ -5,6 +5,9 @@ import "time"
 // Stalled implements node.Instance.
 func (inst *instance) Stalled() time.Duration { return inst.sandbox.Stats().FaultTime }
 
+// StalledOnFiles implements node.Instance.
+func (inst *instance) StalledOnFiles() time.Duration { return inst.reads.busyTime() }
+
 // CPUTime implements node.Instance.
 func (inst *instance) CPUTime() time.Duration { return inst.sandbox.CPUTime() }
 

@@ -45,6 +45,17 @@ var _ node.RequestNoter = (*instance)(nil)
 // NoteRequest implements node.RequestNoter.
 func (inst *instance) NoteRequest() { inst.volume.NoteRequest() }
 
+// mostGuessed bounds Guessed, since a guest may well have needed what was swept. A node's slack covers two such mistakes.
+const mostGuessed = 32 << 20
+
+var _ node.Guesser = (*instance)(nil)
+
+// Guessed implements node.Guesser.
+func (inst *instance) Guessed() int64 {
+	files, _ := inst.volume.Swept()
+	return min(files+inst.sandbox.Stats().OwnSwept, mostGuessed)
+}
+
 // sweptInodes returns what the kernel holds for the inodes of the files that have been swept.
 func (inst *instance) sweptInodes() int64 {
 	_, inodes := inst.volume.Swept()

@@ -156,6 +156,7 @@ func TestEveryFieldTravels(t *testing.T) {
 		OverviewQuestion.check(t),
 		ShortageQuestion.check(t),
 		WakesQuestion.check(t),
+		WarmQuestion.check(t),
 		SteadyQuestion.check(t),
 		PrepareQuestion.check(t),
 		RouterNotice.check(t),

@@ -25,6 +25,8 @@ var (
 	OverviewQuestion = Question[bool, actor.Overview]{"overview"}
 	// WakesQuestion asks a node how long an actor's latest wakes there took.
 	WakesQuestion = Question[actor.UID, []actor.WakeTimes]{"wakes"}
+	// WarmQuestion asks a node whether it has anything of an actor, in RAM or on its disk.
+	WarmQuestion = Question[actor.UID, bool]{"warm"}
 	// ShortageQuestion asks a node which packs lack copies, in the volumes that it reviews.
 	ShortageQuestion = Question[actor.ShortageQuery, actor.Shortage]{"shortage"}
 )

@@ -105,6 +105,12 @@ func (l *Link) HasRoom() (room bool) {
 	return room
 }
 
+// BytesPerFault is Queue.BytesPerFault.
+func (l *Link) BytesPerFault() (bytes int64) {
+	l.withLock(func(time.Time) { bytes = l.queue.BytesPerFault() })
+	return bytes
+}
+
 // Delay is Queue.Delay.
 func (l *Link) Delay() (d time.Duration) {
 	l.withLock(func(now time.Time) { d = l.queue.Delay(now) })

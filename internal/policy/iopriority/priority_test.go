@@ -239,3 +239,33 @@ func TestAVerySlowLinkTakesPrefetchInParts(t *testing.T) {
 		}
 	})
 }
+
+func TestOneLateReadDoesNotMakeALinkSlowForGood(t *testing.T) {
+	for _, c := range []struct {
+		rate    float64
+		hasRoom bool
+	}{{400e6, true}, {120e6, true}, {70e6, true}, {20e6, false}, {2.5e6, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &fakeLink{rate: c.rate, trip: 2 * time.Millisecond}
+			link := new(Link)
+			if got := link.BytesPerFault(); got != 0 {
+				t.Errorf("an unused link carries %d bytes for each fault", got)
+			}
+			began := time.Now()
+			link.Do(t.Context(), 4096, func() error { return w.carry(4096) })
+			want := c.rate * time.Since(began).Seconds()
+
+			ctx := With(t.Context(), Prefetch)
+			link.Do(ctx, mib, func() error { time.Sleep(Slow); return nil })
+			var reads sync.WaitGroup
+			for range 48 {
+				reads.Go(func() { link.DoParts(ctx, mib/2, func(_, n int) error { return w.carry(n) }) })
+			}
+			reads.Wait()
+			got := float64(link.BytesPerFault())
+			if link.HasRoom() != c.hasRoom || got < want*2/3 || got > want*1.1 {
+				t.Errorf("at %.0f MB/s, HasRoom is %v, and a fault is worth %.0f bytes, want %.0f", c.rate/1e6, link.HasRoom(), got, want)
+			}
+		})
+	}
+}

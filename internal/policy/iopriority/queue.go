@@ -41,6 +41,10 @@ const (
 	minFloor = 96 << 10
 	// parts is how many requests share a window whose floor has sunk: one for each copy of a pack.
 	parts = 3
+	// roomyRate is the least bytes a second at which a link has room. A fault's region then takes about as long as a round trip.
+	roomyRate = 50e6
+	// The link's rate and a fault's time are averages over about so many reads.
+	averaged = 16
 	// uploadFloor is the bytes of uploads that may be in flight while wakes wait.
 	uploadFloor = 8 << 20
 	// stuckAfter is when a request is taken to be stuck at its server, and no longer on the link.
@@ -62,6 +66,8 @@ type Request struct {
 
 	// added is when the request was first queued, and began is when it last started.
 	added, began time.Time
+	// load is the bytes of faults and prefetches that were in flight then, with its own. It is zero unless they filled half the window.
+	load int64
 }
 
 // completion is a read that has ended.
@@ -78,6 +84,11 @@ type Queue struct {
 	fastest   time.Duration // fastest is the shortest time that a read has taken, and stands for the round trip.
 	lastUsed  time.Time     // lastUsed is when the latest request came that was not background work.
 	floor     int64         // floor is zero while the floor is normalFloor.
+
+	// loadBytes and loadSeconds are decaying sums over the prefetches that had a load. Their ratio is the link's rate.
+	loadBytes, loadSeconds float64
+	// faultTime is a moving average of the time that faults take.
+	faultTime time.Duration
 
 	// slowest has the longest time that a prefetch has taken since periodStart, and the same for the period before.
 	slowest     [2]time.Duration
@@ -127,8 +138,21 @@ func (q *Queue) Done(r *Request, transferred bool, now time.Time) {
 		if took := now.Sub(r.began); q.fastest == 0 || took < q.fastest {
 			q.fastest = took
 		}
+		q.measure(r, now.Sub(r.began))
 	}
 	q.Step(now)
+}
+
+// measure adds a read that has ended to the averages.
+func (q *Queue) measure(r *Request, took time.Duration) {
+	if r.Class == Fault {
+		took = min(took, targetDelay) // A longer one was held up at its server.
+		before := cmp.Or(q.faultTime, took)
+		q.faultTime = before + (took-before)/averaged
+	} else if r.load > 0 {
+		q.loadBytes += float64(r.load) - q.loadBytes/averaged
+		q.loadSeconds += took.Seconds() - q.loadSeconds/averaged
+	}
 }
 
 // moveFloor adjusts the floor to a prefetch's time on the link, beyond a round trip. A fault waits about as long, whichever
@@ -147,8 +171,22 @@ func (q *Queue) moveFloor(took time.Duration) {
 // InUse reports whether wakes or saves have lately needed the link.
 func (q *Queue) InUse(now time.Time) bool { return now.Sub(q.lastUsed) < recentPeriod }
 
-// HasRoom reports whether no request waits for its turn, and the link has not been found to be slow.
-func (q *Queue) HasRoom() bool { return len(q.waiting) == 0 && q.floor == 0 }
+// HasRoom reports whether no wake waits for its turn, and the link has not been found to be slow.
+//
+// Background work waits on any link, since it asks for all its bytes at once. A sunk floor does not show a slow link by itself:
+// one late read sinks it, and it stays sunk on any link that needs half of targetDelay for normalFloor.
+func (q *Queue) HasRoom() bool {
+	wakeWaits := len(q.waiting) > 0 && q.waiting[0].Class == Prefetch
+	return !wakeWaits && (q.floor == 0 || q.loadBytes > roomyRate*q.loadSeconds)
+}
+
+// BytesPerFault returns how many bytes the link carries in the time that one fault takes, or zero if that is not known yet.
+func (q *Queue) BytesPerFault() int64 {
+	if q.loadSeconds == 0 {
+		return 0
+	}
+	return int64(q.loadBytes / q.loadSeconds * q.faultTime.Seconds())
+}
 
 // Delay returns about how long a wake has lately had to wait for its working set.
 // A wake asks for all of it at once, so that is how long the last of its requests takes.
@@ -233,6 +271,10 @@ func (q *Queue) Step(now time.Time) {
 		}
 		inFlight[r.Class] += r.Bytes
 		r.began = now
+		r.load = 0
+		if urgent := inFlight[Fault] + inFlight[Prefetch]; r.Class == Prefetch && 2*urgent >= window {
+			r.load = urgent
+		}
 		q.inFlight = append(q.inFlight, r)
 		r.Start()
 		return true

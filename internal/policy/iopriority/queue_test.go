@@ -43,3 +43,14 @@ func TestALinkHasRoomUntilARequestWaitsOrItIsSlow(t *testing.T) {
 		t.Error("there is room on a slow link")
 	}
 }
+
+func TestBackgroundWorkTakesNoRoom(t *testing.T) {
+	var q Queue
+	started := 0
+	for range 48 {
+		q.Add(&Request{Class: Background, Bytes: mib, Start: func() { started++ }}, time.Now())
+	}
+	if started == 48 || !q.HasRoom() {
+		t.Errorf("with %d of 48 reads of a fill in flight, HasRoom is %v", started, q.HasRoom())
+	}
+}

@@ -25,6 +25,9 @@ const (
 	// An actor is not filled unasked if it lacks more than maxGrowth times what its template's actors have been seen to use.
 	// A workspace's language server uses most of its memory, and an actor of the benchmark `packed` about a tenth.
 	maxGrowth = 6
+	// On a crowded node, one wake from packs must have used one part in crowdedShare of the guest. A workspace's edit uses over a third,
+	// and a request of the benchmark `full` a seventh. journal/crowded-fills.md has the figures.
+	crowdedShare = 4
 	// maxWorkerWait bounds how long a request waits for a worker here, to save a wake from packs elsewhere. It is a judgement.
 	maxWorkerWait = time.Second
 )
@@ -34,7 +37,7 @@ type FillReasons struct {
 	HintedUntil time.Time // HintedUntil is when the prefetch hint expires. It is zero if no hint awaits its request.
 	Doubted     bool      // Doubted is set if the hints before that one were not followed by requests.
 	DueAt       time.Time // DueAt is when the next request is expected, if requests come at regular gaps.
-	Costly      bool      // Costly is set if the actor is Regular, LikelyToStay and WorthFilling.
+	Costly      bool      // Costly is set if the actor is Regular, LikelyToStay, WorthFilling and WorthItsRoom.
 }
 
 // Regular reports whether an actor keeps coming back.
@@ -48,6 +51,31 @@ func WorthFilling(own, heaviest schedule.Use, lacks int64) bool {
 	uses := max(own.Holds, heaviest.Holds)
 	stalled := max(own.Stalled, heaviest.Stalled)
 	return lacks <= maxGrowth*uses && stalled > stallPerMiB*time.Duration(lacks>>20)
+}
+
+// Room is the RAM that bears on a fill, in bytes.
+type Room struct {
+	// Whole is what the guest would hold once it was filled, and Sandbox what it would hold if it were parked.
+	Whole, Sandbox int64
+	// Touched is the most that it has held, if its own requests brought all of that. Otherwise it is zero.
+	Touched int64
+	// OneWake is about the most that a guest of its kind has lately held after a wake from packs. It is zero if none was seen.
+	OneWake int64
+	// Others is what the node's other guests hold, and Memory the guests' RAM.
+	Others, Memory int64
+}
+
+// WorthItsRoom reports whether an unasked fill gains more than the RAM that it takes.
+//
+// Once guests hold half of the RAM, each fill has another guest lowered, and is soon undone in turn. All of the guest is then
+// compressed, written and loaded again between its requests. That pays only if those requests use a good part of it,
+// or if they have already brought half of it, so that the fill at most doubles the cost.
+func (r Room) WorthItsRoom() bool {
+	if r.Others+r.Whole <= r.Memory/2 || r.OneWake == 0 {
+		return true
+	}
+	own := r.Whole - r.Sandbox
+	return crowdedShare*(r.OneWake-r.Sandbox) >= own || 2*(r.Touched-r.Sandbox) >= own
 }
 
 // LikelyToStay reports whether an actor would still have its sandbox at its next request, if that comes as late as its last did.
@@ -68,7 +96,7 @@ func (f *Facts) Hinted() bool {
 
 // ReasonToFill returns why the actor should be wholly in RAM.
 func (f *Facts) ReasonToFill() schedule.Reason {
-	if f.Leaving() || f.Head != nil {
+	if f.Leaving() || f.GoesHome || f.Head != nil {
 		return schedule.NoReason
 	}
 	hinted := f.Hinted()

@@ -74,3 +74,26 @@ func TestACostlyGuestIsFilledOnlyAtRest(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdedNodeFillsOnlyGuestsThatUseMuchOfTheirMemory(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		name                     string
+		oneWake, touched, others int64
+		fill                     bool
+	}{
+		{"a sparse user, with RAM to spare", 130, 130, 1000, true},
+		{"a sparse user in a crowd", 130, 130, 1100, false},
+		{"that guest, after a wake from its whole image", 130, 0, 2000, false},
+		{"that guest, once its requests have brought half of it", 130, 270, 2000, true},
+		{"a workspace whose own request was light", 230, 90, 2000, true},
+		{"a kind that has never woken from packs here", 0, 90, 2000, true},
+	} {
+		room := Room{
+			Whole: 470 * mib, Sandbox: 70 * mib, Touched: c.touched * mib, OneWake: c.oneWake * mib, Others: c.others * mib, Memory: 3000 * mib,
+		}
+		if got := room.WorthItsRoom(); got != c.fill {
+			t.Errorf("%s: WorthItsRoom is %v", c.name, got)
+		}
+	}
+}

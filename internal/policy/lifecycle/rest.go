@@ -17,13 +17,13 @@ func (f *Facts) resting() bool { return f.Inc != nil && f.Inc.Resting }
 
 // shouldRest reports whether an actor that is not to be released begins to rest now.
 func (f *Facts) shouldRest() bool {
-	return f.Inc != nil && f.Inc.MayRest && !f.Inc.Resting && f.Saved() && f.Inc.Uploading.IsZero() && f.unwanted()
+	return f.Inc != nil && f.Inc.MayRest && !f.GoesHome && !f.Inc.Resting && f.Saved() && f.Inc.Uploading.IsZero() && f.unwanted()
 }
 
 // mayKeep reports whether the node has a use for the incarnation of an actor that is saved and unwanted.
 // New limits may need a new instance, and the record's own way to change them takes care of that.
 func (f *Facts) mayKeep() bool {
-	return f.Inc.MayRest && f.Order != schedule.Evict && !f.DropAsked && !f.LimitsWaiting
+	return f.Inc.MayRest && !f.GoesHome && f.Order != schedule.Evict && !f.DropAsked && !f.LimitsWaiting
 }
 
 // restEnds reports whether a resting actor is about to be released. A drop or a change of limits waits for that.

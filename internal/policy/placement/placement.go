@@ -43,7 +43,7 @@ type Choice struct {
 	Node       actor.Node
 	WorkerWait time.Duration
 	// IfWarm is set for a last node that is not beside the actor's packs. Once
-	// it has lost its copy of the actor, any node that is beside them is better.
+	// it has lost its copy of the actor, any node that is beside them is better. home.go says when that is so even before.
 	IfWarm bool
 	// IfQuick is set in the first round, in which a node may decline because it is slow. See Pace.
 	IfQuick bool
@@ -54,6 +54,7 @@ type Choice struct {
 //
 // The tries go in rounds. Each round asks the preferred nodes, which are the actor's last node
 // and its group, and then a few outsiders. Each round takes the next outsiders in the ranking.
+// The last node of a large stray may decline in order to send it home, and yet have its sandbox. So it is asked again after the homes.
 //
 // Preconditions: len(nodes) > 0.
 func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choice {
@@ -62,6 +63,19 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 	}
 	hasPacks := func(n actor.Node) bool { return slices.Contains(machines, n.Machine) }
 	ranked := rank(rec, nodes, machines, groupSize+1)
+	strayed := ranked[0].Node == rec.LastNode && !hasPacks(ranked[0]) && hasPacks(ranked[1])
+	if strayed && IsLarge(rec) {
+		afterHomes := 1
+		for afterHomes < len(ranked) && hasPacks(ranked[afterHomes]) {
+			afterHomes++
+		}
+		if n == afterHomes {
+			return Choice{Node: ranked[0], WorkerWait: ShortWorkerWait, IfQuick: true}
+		}
+		if n > afterHomes {
+			n--
+		}
+	}
 	preferred := min(len(ranked), groupSize)
 	if preferred < len(ranked) && hasPacks(ranked[preferred]) {
 		preferred++ // The last node is not one of the group, and has pushed a node of the group down.
@@ -82,7 +96,7 @@ func Choose(rec actor.Record, nodes []actor.Node, machines []string, n int) Choi
 		return Choice{
 			Node:       ranked[0],
 			WorkerWait: limitWorkerWait(ranked[0], len(nodes), lastNodeWorkerWait),
-			IfWarm:     !hasPacks(ranked[0]) && hasPacks(ranked[1]),
+			IfWarm:     strayed,
 			IfQuick:    hasPacks(ranked[1]), // Otherwise this node's cache is the only copy that is near any node.
 		}
 	}

@@ -38,6 +38,8 @@ type Search struct {
 	asked int
 	// lastNode is the actor's last node, as it was before any wake failed.
 	lastNode string
+	// strayed is set while a large actor's last node may have declined only for the sake of homes that are still candidates.
+	strayed bool
 	// stale and swamped count the attempts that were turned back for those reasons.
 	stale, swamped int
 	// overBudget is set if the budget could not pay for the latest attempt.
@@ -73,7 +75,14 @@ func (s *Search) Next(rec actor.Record, nodes []actor.Node, machines []string) C
 	if s.overBudget && s.backoff == 0 {
 		return Choice{Node: rank(rec, nodes, machines, 1)[0], WorkerWait: overBudgetWait}
 	}
-	return Choose(rec, nodes, machines, s.asked)
+	if s.strayed && !Choose(rec, nodes, machines, 0).IfWarm {
+		// Its homes have stopped answering. The search begins again, since the last node may still have the sandbox.
+		s.strayed = false
+		s.asked = 0
+	}
+	choice := Choose(rec, nodes, machines, s.asked)
+	s.strayed = s.strayed || choice.IfWarm && IsLarge(rec)
+	return choice
 }
 
 // MayFollow reports whether it is still worth following an earlier request into its mailbox.

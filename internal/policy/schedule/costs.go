@@ -26,6 +26,7 @@ type Costs[K comparable] struct {
 	actors  recent[K, WakeCosts]
 	kinds   recent[string, WakeCosts]
 	uses    recent[string, Use]
+	wakes   recent[string, int64] // wakes has the results of OneWake.
 	shrinks recent[string, shrink]
 	// arrivals counts the sandboxes that have come to the node from packs. sleptAt has that count as of each actor's last sleep.
 	arrivals int64
@@ -97,6 +98,15 @@ func (c *Costs[K]) ObserveUse(kind string, s Use) {
 
 // Heaviest returns about the heaviest Use among the latest guests of a kind.
 func (c *Costs[K]) Heaviest(kind string) Use { return c.uses.get(kind) }
+
+// ObserveOneWake notes the RAM that a guest of a kind held when it first came to rest, after a wake from packs of its own.
+// Other wakes say little of what a guest needs: an image is loaded in bulk, and a new actor makes its memory.
+func (c *Costs[K]) ObserveOneWake(kind string, holds int64) {
+	c.wakes.put(kind, max(holds, c.wakes.get(kind)/8*7))
+}
+
+// OneWake returns about the largest of the latest such figures, or zero if there has been none.
+func (c *Costs[K]) OneWake(kind string) int64 { return c.wakes.get(kind) }
 
 // ObserveShrink notes the share of its RAM that a guest still held once it was compressed.
 func (c *Costs[K]) ObserveShrink(kind string, share float64, now time.Time) {

@@ -40,7 +40,7 @@ func (t *Table[K]) headroom() int64 {
 }
 
 // closeMark is the RAM in use above which guests are closed.
-func (t *Table[K]) closeMark() int64 { return t.memory - t.headroom() }
+func (t *Table[K]) closeMark() int64 { return t.memory - t.headroom() - t.churnHeadroom() }
 
 // fullMark is the most RAM that is planned for anything but a wake. The rest is for guests that outgrow their estimates meanwhile.
 func (t *Table[K]) fullMark() int64 { return t.memory - t.headroom()/2 }
@@ -183,7 +183,7 @@ func (t *Table[K]) keepAwaited(c *tally[K]) (candidates []*entry[K], filling int
 // Together they get half of the RAM, so that hints cannot push out all the actors that have real requests.
 func (t *Table[K]) withinShare(held int64, e *entry[K]) bool {
 	if held == 0 {
-		return e.Footprint[Frozen] <= t.closeMark()
+		return e.Footprint[Frozen] <= t.memory-t.headroom()
 	}
 	return held+e.Footprint[Frozen] <= t.memory/2
 }

@@ -68,6 +68,7 @@ func (e *entry[K]) growth() int64 { return max(e.Expect-e.Bytes, 0) }
 
 // Plan decides afresh, and returns the actors that have a new order, move or turn.
 func (t *Table[K]) Plan(now time.Time) (changed []K) {
+	t.nextWakes.expire(now)
 	c := t.count(now)
 	t.checkGrants(&c, now)
 	t.formLine(&c, now)
@@ -78,7 +79,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.admitFills(&c, &d, unserved, now)
 	excess, spared := t.makeRoom(&c, d, now)
 	unserved, excess = t.reclaimWorkers(&c, unserved, excess, now)
-	excess = t.reclaimRAM(&c, excess, now)
+	excess = t.reclaimRAM(&c, excess-t.churnHeadroom(), now)
 
 	t.starved = unserved > 0
 	t.unserved = unserved
@@ -86,6 +87,7 @@ func (t *Table[K]) Plan(now time.Time) (changed []K) {
 	t.pressed = excess > spared
 	t.saving = c.saving
 	t.diskUsed = c.disk
+	t.roomToLoadWhole = t.findRoomToLoadWhole(&c)
 	t.settle(&c)
 
 	for _, e := range t.entries {
@@ -145,7 +147,7 @@ func (t *Table[K]) reclaimRAM(c *tally[K], excess int64, now time.Time) int64 {
 	excess = t.askToGiveWay(c, excess)
 	t.enforceGrants(c, now)
 	t.makeWay(c, now)
-	t.lowerQuiet(c, excess-(t.fullMark()-t.closeMark()))
+	t.lowerQuiet(c, excess-t.headroom()/2)
 	return excess
 }
 
@@ -375,6 +377,9 @@ func (t *Table[K]) letIn(c *tally[K], e *entry[K], now time.Time) {
 		e.returned = e.Awake
 		e.admitted = max(e.Expect, e.Bytes)
 		e.stoppedAt = time.Time{}
+	}
+	if e.Loading && !e.inRAM() {
+		t.nextWakes.note(e.growth(), !e.blockedAt.IsZero(), now)
 	}
 	t.countTurn(c, e)
 	e.blockedAt = time.Time{}

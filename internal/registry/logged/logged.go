@@ -19,6 +19,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/nodelog"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 // Config describes a node.
@@ -225,7 +226,7 @@ func (r *Registry) await(ctx context.Context, rt *route, tickets []nodelog.Ticke
 		select {
 		case <-rt.replaced:
 		case <-r.Replaced():
-			return nil, registry.ErrReplaced
+			return nil, kv.ErrReplaced
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -233,7 +234,7 @@ func (r *Registry) await(ctx context.Context, rt *route, tickets []nodelog.Ticke
 		tickets = rt.begin(again)
 	}
 	if r.WhyReplaced() != nil {
-		return nil, registry.ErrReplaced
+		return nil, kv.ErrReplaced
 	}
 	return rt, nil
 }

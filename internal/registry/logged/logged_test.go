@@ -9,7 +9,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 func TestAHeldActorIsServedWithNoCallToTheRegistry(t *testing.T) {
@@ -39,8 +39,8 @@ func TestNothingIsDeliveredOrConfirmedWithoutAQuorumOfTheLog(t *testing.T) {
 func TestANodeWhoseRegistryIsReplacedConfirmsNothingThroughItsLog(t *testing.T) {
 	g := newRig(t)
 	a := g.activate("a")
-	g.node.Disown(registry.ErrReplaced)
-	g.wantError("a confirm", g.node.Confirm(g.ctx, a.rec), registry.ErrReplaced)
+	g.node.Disown(kv.ErrReplaced)
+	g.wantError("a confirm", g.node.Confirm(g.ctx, a.rec), kv.ErrReplaced)
 }
 
 // Each actor has a twin, whose steps all go to the registry.

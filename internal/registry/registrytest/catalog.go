@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 // Catalog stands in for the writer of the store's catalog. It stores nothing, and only raises the mark.
@@ -44,7 +45,7 @@ func (c *Catalog) serve(t testing.TB, reg *registry.Registry, served uint64) uin
 		return served
 	}
 	if !c.stalled {
-		_ = reg.Catalog().RaiseMark(t.Context(), registry.Mark{Reached: state.Revision})
+		_ = reg.Catalog().RaiseMark(t.Context(), kv.Mark{Reached: state.Revision})
 		return state.Claims
 	}
 	if state.Trouble == "" {

@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 // Dump stands in for the store's catalog. It has a registry's lasting keys as they were at one moment.
 type Dump struct {
 	cluster    string
 	generation uint64
-	keys       []registry.Change
+	keys       []kv.Change
 }
 
 // DumpOf copies a registry that nothing is changing.
@@ -22,7 +23,7 @@ func DumpOf(t testing.TB, reg *registry.Registry) Dump {
 		t.Fatal(err)
 	}
 	d := Dump{cluster: reg.Identity(), generation: max(state.Generation, 1)}
-	err = reg.Catalog().LastingKeys(t.Context(), func(c registry.Change) error {
+	err = reg.Catalog().LastingKeys(t.Context(), func(c kv.Change) error {
 		d.keys = append(d.keys, c)
 		return nil
 	})
@@ -32,7 +33,7 @@ func DumpOf(t testing.TB, reg *registry.Registry) Dump {
 	return d
 }
 
-func (d Dump) each(_ context.Context, fn func(registry.Change) error) error {
+func (d Dump) each(_ context.Context, fn func(kv.Change) error) error {
 	for _, c := range d.keys {
 		if err := fn(c); err != nil {
 			return err

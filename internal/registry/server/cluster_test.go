@@ -25,6 +25,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
 )
 
@@ -95,7 +96,7 @@ func TestMain(m *testing.M) {
 }
 
 // storeIn reads a file that stands in for the store, so that a test decides how far the catalog has come, and who can read it.
-func storeIn(path string) registry.StoreReader {
+func storeIn(path string) kv.StoreReader {
 	return func(context.Context) (logmark.Point, error) {
 		text, err := os.ReadFile(path)
 		return logmark.Parse(string(text)), err

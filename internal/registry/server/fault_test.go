@@ -15,6 +15,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -347,7 +348,7 @@ func TestTheStoreExposesADiskThatNoMemberCan(t *testing.T) {
 			s.restartTwo()
 			var clients sync.WaitGroup
 			t.Cleanup(clients.Wait)
-			connect := func(readStore registry.StoreReader) {
+			connect := func(readStore kv.StoreReader) {
 				clients.Go(func() {
 					addrs := []string{s.victim.cfg.Listen, s.laggard.cfg.Listen}
 					if r, err := registry.ConnectAsWitness(t.Context(), addrs, keys, "", readStore, nil); err == nil {
@@ -469,7 +470,7 @@ func TestAClientRefusesARegistryThatWasPutBack(t *testing.T) {
 	for _, p := range members {
 		p.start()
 	}
-	if _, _, err := r.Actors().Get(t.Context(), "a0"); err != registry.ErrReplaced {
+	if _, _, err := r.Actors().Get(t.Context(), "a0"); err != kv.ErrReplaced {
 		t.Errorf("a client that was running got %v", err)
 	}
 }

@@ -28,6 +28,10 @@ const (
 	compactPerSecond = 1 << 20
 	// compactWhenFull is the least time between the compactions of a registry that is full. It is a judgement.
 	compactWhenFull = 10 * time.Second
+	// What is written during a compaction looks like live data, and after a burst it can be most of the database.
+	// So one that has grown, and has at most maxSettled in use, is compacted once more after settleAfter. Both are judgements.
+	settleAfter = 10 * time.Second
+	maxSettled  = 256 << 20
 	// maxCompaction is how long an unfinished compaction holds up the next.
 	maxCompaction = 5 * time.Minute
 	// History that the store's catalog lacks is kept until it takes this much room, an eighth of logmark.Room.
@@ -49,6 +53,7 @@ type maintenance struct {
 	snapshotIn  string // snapshotIn is the log's segment that was being written then.
 	compactedTo int64  // compactedTo is the revision of the last compaction.
 	compactedAt time.Time
+	hadGrown    bool // hadGrown is set if growth made that compaction due.
 	// lastTick is the revision at the last tick. The history since then is kept, for reads and watches that are just starting.
 	lastTick int64
 	least    int64 // least is the fewest bytes that have been in use since the last compaction.
@@ -147,6 +152,7 @@ func (t *maintenance) compact(ctx context.Context) {
 	grown := inUse-t.least >= max(minGrowth, t.least/2)
 	interval := time.Duration(10+inUse/compactPerSecond) * time.Second
 	overdue := inUse <= maxDefragInUse && time.Since(t.compactedAt) >= interval
+	overdue = overdue || t.hadGrown && inUse <= maxSettled && time.Since(t.compactedAt) >= settleAfter
 	// Deletions free their room only at a compaction, and a registry that is full does not grow.
 	overdue = overdue || t.m.full.Load() && time.Since(t.compactedAt) >= compactWhenFull
 	leads := t.s.Leader() == t.s.MemberID()
@@ -159,6 +165,7 @@ func (t *maintenance) compact(ctx context.Context) {
 		t.compactedTo = revision
 		t.compactedAt = time.Now()
 		t.least = inUse
+		t.hadGrown = grown
 	}
 }
 

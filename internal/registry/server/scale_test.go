@@ -12,7 +12,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 )
 
 var (
@@ -73,7 +73,7 @@ func TestManyActors(t *testing.T) {
 	members[0].kill()
 	began = time.Now()
 	got := 0
-	check(dial(t, victim.cfg.Listen).Catalog().LastingKeys(ctx, func(c registry.Change) error {
+	check(dial(t, victim.cfg.Listen).Catalog().LastingKeys(ctx, func(c kv.Change) error {
 		if strings.HasPrefix(c.Key, "a/") {
 			got++
 		}

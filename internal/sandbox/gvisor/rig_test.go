@@ -135,7 +135,7 @@ func (m *ram) MarkUsed(pages []uint32) {
 	m.used = pages
 }
 
-func (m *ram) Load(_ context.Context, pages []uint32, fn func(uint32, []byte) error) error {
+func (m *ram) LoadRuns(_ context.Context, pages []uint32, fn func([]actor.PageRun) error) error {
 	if err := m.enter("Load"); err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (m *ram) Load(_ context.Context, pages []uint32, fn func(uint32, []byte) er
 		}
 		run = append(run, data...)
 		if i+1 == len(pages) || pages[i+1] != page+1 || page%16 == 15 {
-			if err := fn(page+1-uint32(len(run)/actor.PageSize), run); err != nil {
+			if err := fn([]actor.PageRun{{First: page + 1 - uint32(len(run)/actor.PageSize), Data: run}}); err != nil {
 				return err
 			}
 			run = run[:0]

@@ -2,7 +2,6 @@ package pager
 
 import (
 	"context"
-	"math/bits"
 
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
@@ -165,7 +164,7 @@ func (p *Pager) mark(pages []uint32, as func(*block) *uint64) (marked []uint32) 
 		set &= b.absent &^ (b.inImage | b.loading | b.streaming)
 		*as(b) |= set
 		p.shared.likely[n].Or(set)
-		b.sums.reserve(bits.OnesCount64(b.sums.set | set))
+		b.sums.reserve(set)
 		marked = appendPages(marked, n, set)
 	}
 	return marked

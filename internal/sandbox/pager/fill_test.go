@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"testing"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // unpredicted returns a Memory with some pages of ones and no working set, and its page map.
@@ -61,15 +63,15 @@ type firstLoadHeld struct {
 	entered, release chan struct{}
 }
 
-func (m *firstLoadHeld) Load(ctx context.Context, pages []uint32, fn func(uint32, []byte) error) error {
-	return m.ram.Load(ctx, pages, func(first uint32, data []byte) error {
+func (m *firstLoadHeld) LoadRuns(ctx context.Context, pages []uint32, fn func([]actor.PageRun) error) error {
+	return m.ram.LoadRuns(ctx, pages, func(runs []actor.PageRun) error {
 		select {
 		case <-m.entered:
 		default:
 			close(m.entered)
 			<-m.release
 		}
-		return fn(first, data)
+		return fn(runs)
 	})
 }
 

@@ -219,8 +219,6 @@ func (p *Pager) loadPieces(loads []pieceLoad, count *atomic.Int64) (err error) {
 
 // installPiece writes a set of a piece's pages, whose digests are known.
 func (p *Pager) installPiece(l *pieceLoad, set uint64, plain []byte) error {
-	var sums [blockPages]digest
 	base := int(l.number % blockPieces * piecePages)
-	copy(sums[base:], l.sums[:])
-	return p.installSet(l.number/blockPieces, set, base, plain, &sums)
+	return p.installParts([]blockInstall{{l.number / blockPieces, set, base, plain, l.sums[:]}})
 }

@@ -1,70 +1,117 @@
 package pager
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
 
-// install writes those of a run of pages, all in one block, that are still absent. It holds no lock while it writes, so
-// installs run side by side, and a fault does not wait for one that has other pages.
-func (p *Pager) install(first uint32, data []byte) error {
-	var sums [blockPages]digest
-	n := first / blockPages
-	base := int(first % blockPages)
-	count := len(data) / pageSize
-	for i := range count {
-		sums[base+i] = digestOf(data[i*pageSize:][:pageSize])
-	}
-	return p.installSet(n, mask(n, first, first+uint32(count)), base, data, &sums)
+	"github.com/torpor-dev/torpor/internal/actor"
+)
+
+// A blockInstall is the pages of one block that an install writes.
+type blockInstall struct {
+	n    uint32
+	set  uint64
+	base int      // base is the page of the block at which data and sums begin.
+	data []byte   // data has the pages' bytes.
+	sums []digest // sums has their digests.
 }
 
-// installSet is install for any set of block n's pages. data begins at the block's page base.
-func (p *Pager) installSet(n uint32, set uint64, base int, data []byte, sums *[blockPages]digest) error {
-	b, set := p.beginInstall(n, set)
-	if set == 0 {
-		return nil
-	}
-	for lo, hi := range runs(set) {
-		run := data[(lo-base)*pageSize : (hi-base)*pageSize]
-		off := (int64(n)*blockPages + int64(lo)) * pageSize
-		if err := p.write(run, off); err != nil {
-			// Some may have been written, and the guest may be changing them already.
-			p.failUnlessClosed(fmt.Errorf("write to the guest's memory: %w", err))
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			b.writing &^= set
-			p.installed.Broadcast()
-			return err
+// install writes those pages of some runs that are still absent. No page is in two of the runs.
+//
+// It takes p.mu twice, however many runs there are. An old actor's pages lie in tens of thousands of runs, and the threads
+// of its sweep would otherwise queue for that lock, with the faults behind them: see journal/aging.md.
+func (p *Pager) install(runs ...actor.PageRun) error {
+	parts := make([]blockInstall, 0, len(runs)+1)
+	sums := make([]digest, 0, blockPages)
+	for _, run := range runs {
+		for first, data := run.First, run.Data; len(data) > 0; {
+			n, base := first/blockPages, int(first%blockPages)
+			count := min(len(data)/pageSize, blockPages-base)
+			for page := range slices.Chunk(data[:count*pageSize], pageSize) {
+				sums = append(sums, digestOf(page))
+			}
+			parts = append(parts, blockInstall{n, mask(n, first, first+uint32(count)), base, data, sums[len(sums)-count:]})
+			first += uint32(count)
+			data = data[count*pageSize:]
 		}
 	}
-	p.finishInstall(n, b, set, sums)
+	return p.installParts(parts)
+}
+
+// installParts is install for pages whose digests are known. It holds no lock while it writes, so installs run side by
+// side, and a fault does not wait for one that has other pages.
+func (p *Pager) installParts(parts []blockInstall) error {
+	p.beginInstall(parts)
+	for _, part := range parts {
+		for lo, hi := range runs(part.set) {
+			run := part.data[(lo-part.base)*pageSize : (hi-part.base)*pageSize]
+			off := (int64(part.n)*blockPages + int64(lo)) * pageSize
+			if err := p.write(run, off); err != nil {
+				// Some may have been written, and the guest may be changing them already.
+				p.failUnlessClosed(fmt.Errorf("write to the guest's memory: %w", err))
+				p.abandonInstall(parts)
+				return err
+			}
+		}
+	}
+	p.finishInstall(parts)
 	return nil
 }
 
-// finishInstall makes a set of pages present once they have been written, and keeps their digests.
-func (p *Pager) finishInstall(n uint32, b *block, set uint64, sums *[blockPages]digest) {
+// beginInstall leaves in each part's set only the pages that are absent, and marks those as writing.
+// It marks none while it waits for another install, so no two can wait for each other.
+func (p *Pager) beginInstall(parts []blockInstall) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	b.writing &^= set
-	p.installed.Broadcast()
-	for lo, hi := range runs(set) {
-		for i := lo; i < hi; i++ {
-			b.sums.put(i, sums[i])
-		}
+	isBeingWritten := func(part blockInstall) bool {
+		b := p.blocks.find(part.n)
+		return b != nil && b.writing&part.set != 0
 	}
-	p.clearAbsentLocked(n, b, set)
+	for slices.ContainsFunc(parts, isBeingWritten) {
+		p.installed.Wait()
+	}
+	for i := range parts {
+		part := &parts[i]
+		b := p.blocks.find(part.n)
+		if b == nil {
+			part.set = 0
+			continue
+		}
+		part.set &= b.absent
+		b.writing |= part.set
+		p.stopLendingLocked(part.n, b, part.set)
+	}
 }
 
-// beginInstall marks as writing those of a set of block n's pages that are absent, and returns them.
-func (p *Pager) beginInstall(n uint32, set uint64) (*block, uint64) {
+// finishInstall makes pages present once they have been written, and keeps their digests.
+func (p *Pager) finishInstall(parts []blockInstall) {
+	p.endWriting(parts, func(part blockInstall, b *block) {
+		for lo, hi := range runs(part.set) {
+			for i := lo; i < hi; i++ {
+				b.sums.put(i, part.sums[i-part.base])
+			}
+		}
+		p.clearAbsentLocked(part.n, b, part.set)
+	})
+}
+
+// abandonInstall leaves absent the pages that could not be written.
+func (p *Pager) abandonInstall(parts []blockInstall) {
+	p.endWriting(parts, func(blockInstall, *block) {})
+}
+
+// endWriting clears the marks that beginInstall has set. It calls then, with p.mu held, for each part that had any.
+func (p *Pager) endWriting(parts []blockInstall, then func(blockInstall, *block)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	b := p.blocks.find(n)
-	if b == nil {
-		return nil, 0
+	for _, part := range parts {
+		if part.set != 0 {
+			b := p.blocks.find(part.n)
+			b.writing &^= part.set
+			then(part, b)
+		}
 	}
-	p.awaitWritesLocked(b, set)
-	set &= b.absent
-	b.writing |= set
-	p.stopLendingLocked(n, b, set)
-	return b, set
+	p.installed.Broadcast()
 }
 
 // awaitWritesLocked lets go of p.mu until none of a set of b's pages is being written.

@@ -2,9 +2,13 @@ package pager
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 const many = 4096
@@ -32,7 +36,7 @@ func TestNoInstallOverwritesTheGuest(t *testing.T) {
 				for page := range uint32(blockPages) {
 					data = append(data, memory.pages[first+page]...)
 				}
-				if err := s.install(first, data); err != nil {
+				if err := s.install(actor.PageRun{First: first, Data: data}); err != nil {
 					t.Error(err)
 				}
 			}
@@ -63,11 +67,11 @@ func TestASaveHoldsAChangeToAPageThatIsStillBeingInstalled(t *testing.T) {
 	var stored table
 	stored.at(0).stored = 1
 	s := newSentry(t, memory, stored.encode())
-	b, set := s.beginInstall(0, 1)
+	parts := []blockInstall{{set: 1, sums: []digest{digestOf(memory.pages[0])}}}
+	s.beginInstall(parts)
 	check(t, s.Pager.write(memory.pages[0], 0))
-	sums := &[blockPages]digest{digestOf(memory.pages[0])}
 	s.write(0, 2)
-	time.AfterFunc(200*time.Millisecond, func() { s.finishInstall(0, b, set, sums) })
+	time.AfterFunc(200*time.Millisecond, func() { s.finishInstall(parts) })
 	_, err := s.save()
 	check(t, err)
 	if got := memory.pages[0][0]; got != 2 {
@@ -79,7 +83,9 @@ func TestASaveHasAChangeToAPageThatIsStillArriving(t *testing.T) {
 	memory, pageMap := onePage(t)
 	memory.unknown = true
 	s := newSentry(t, memory, pageMap)
-	b, set := s.beginInstall(0, 1<<5)
+	const set = 1 << 5
+	s.beginInstall([]blockInstall{{set: set}})
+	b := s.blocks.find(0)
 	s.write(5, 2) // the install has written the page, and the guest has changed it
 	saved := make(chan struct{})
 	go func() {
@@ -99,5 +105,44 @@ func TestASaveHasAChangeToAPageThatIsStillArriving(t *testing.T) {
 	check(t, err)
 	if got := memory.pages[5][0]; got != 2 {
 		t.Errorf("the stored page holds %d", got)
+	}
+}
+
+// Each load has the pages in an order of its own, so their installs wait for each other in every direction.
+func TestInstallsOfScatteredRunsOverlapAndKeepEachPagesDigest(t *testing.T) {
+	memory, pageMap := manyPages()
+	memory.unknown = true
+	s := newSentry(t, memory, pageMap)
+	s.SetLimit(many * pageSize)
+	var loads sync.WaitGroup
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var all []actor.PageRun
+		for page := uint32(0); page < many; {
+			run := actor.PageRun{First: page}
+			for end := min(page+1+random.Uint32N(5), many); page < end; page++ {
+				run.Data = append(run.Data, memory.pages[page]...)
+			}
+			all = append(all, run)
+		}
+		random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		loads.Go(func() {
+			for runs := range slices.Chunk(all, 40) {
+				if err := s.install(runs...); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	loads.Wait()
+	for page := range uint64(many) {
+		if got := s.read(page); got != byte(page) {
+			t.Fatalf("page %d holds %d", page, got)
+		}
+	}
+	_, err := s.save()
+	check(t, err)
+	if _, absent := s.Size(); absent != 0 || s.Stats().Written != 0 {
+		t.Errorf("%d bytes are still absent, and %d seem to have changed", absent, s.Stats().Written)
 	}
 }

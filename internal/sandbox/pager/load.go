@@ -171,22 +171,18 @@ func (p *Pager) load(ctx context.Context, pages []uint32, count *atomic.Int64) e
 
 // loadFromMemory fetches sorted pages from Memory and installs them. It adds the bytes to count.
 func (p *Pager) loadFromMemory(ctx context.Context, pages []uint32, count *atomic.Int64) error {
-	err := p.memory.Load(ctx, pages, func(first uint32, data []byte) error {
-		count.Add(int64(len(data)))
-		for len(data) > 0 {
-			size := min(len(data), int(blockPages-first%blockPages)*pageSize)
-			if err := p.install(first, data[:size]); err != nil {
-				return err
-			}
-			first += uint32(size / pageSize)
-			data = data[size:]
+	err := p.memory.LoadRuns(ctx, pages, func(runs []actor.PageRun) error {
+		size := 0
+		for _, run := range runs {
+			size += len(run.Data)
 		}
-		return nil
+		count.Add(int64(size))
+		return p.install(runs...)
 	})
 	if err != nil {
 		return err
 	}
-	// Pages of zeros are never stored, so one that Load left out has been lost.
+	// Pages of zeros are never stored, so one that Memory left out has been lost.
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, page := range pages {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/sealed"
 	"github.com/torpor-dev/torpor/internal/support/buffer"
 )
@@ -215,7 +216,7 @@ func (p *Pager) copyLent(pages []uint32, count *atomic.Int64) (rest []uint32, er
 				return nil, fmt.Errorf("read the shared pages: %w", err)
 			}
 			count.Add(int64(len(data)))
-			if err := p.install(first, data); err != nil {
+			if err := p.install(actor.PageRun{First: first, Data: data}); err != nil {
 				return nil, err
 			}
 		}

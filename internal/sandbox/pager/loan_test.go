@@ -65,9 +65,9 @@ func (s *sentry) lend() (lent func() uint64) {
 // A process may change a page as soon as it is in the memory file, which is before the install has ended.
 func TestAPageIsNoLongerLentOnceItsInstallHasBegun(t *testing.T) {
 	s := restoredOnes(t)
-	s.beginInstall(0, 1<<2)
+	s.beginInstall([]blockInstall{{set: 1 << 2}})
 	lent := s.lend()
-	s.beginInstall(0, 1<<5)
+	s.beginInstall([]blockInstall{{set: 1 << 5}})
 	if got := lent(); got != 0xff&^(1<<2|1<<5) {
 		t.Errorf("the pages %08b are lent, while 2 and 5 are being written", got)
 	}

@@ -38,14 +38,17 @@ func (p *Pager) considerOwnSweep(faults int) {
 		if err != nil {
 			return // A fault will meet the error again.
 		}
-		if beyond := p.countAbsent(pages) - assuredPages; beyond > 0 {
+		lacking := p.countAbsent(pages)
+		if beyond := lacking - assuredPages; beyond > 0 {
 			release, ok := p.reserve(int64(beyond) * pageSize)
 			if !ok {
 				return
 			}
 			defer release()
 		}
-		_ = p.streamUnlent(ctx, pages)
+		if p.streamUnlent(ctx, pages) == nil {
+			p.ownSwept.Add(int64(lacking) * pageSize)
+		}
 	})
 }
 

@@ -43,6 +43,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/sandbox/pager/userfault"
 )
 
@@ -50,8 +51,8 @@ import (
 type Memory interface {
 	// WorkingSet returns, sorted, the pages that this wake is likely to touch.
 	WorkingSet(ctx context.Context) ([]uint32, error)
-	// Load calls fn, perhaps concurrently, with runs of the given sorted pages.
-	Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error
+	// LoadRuns calls fn, perhaps concurrently, with runs of the given sorted pages. A fault may wait for all that one call has.
+	LoadRuns(ctx context.Context, pages []uint32, fn func([]actor.PageRun) error) error
 	// MarkUsed says that the guest has touched these sorted pages since it woke.
 	MarkUsed(pages []uint32)
 	// WriteAt stores whole pages at an offset in bytes.
@@ -69,6 +70,7 @@ type Stats struct {
 	// The other fields are in bytes.
 
 	Prefetched int64 // Prefetched was loaded before the guest asked for it.
+	OwnSwept   int64 // OwnSwept is the part of Prefetched that came with all of a small actor's own pages.
 	Faulted    int64 // Faulted was loaded while the guest waited.
 	Written    int64 // Written had changed, and went to Memory at a save.
 	Discarded  int64 // Discarded had been freed or zeroed by the guest, and was removed from Memory at a save.
@@ -130,6 +132,7 @@ type Pager struct {
 	// These are the fields of Stats.
 	faults, faultTime, sweeps, zeroed       atomic.Int64
 	prefetched, faulted, written, discarded atomic.Int64
+	ownSwept                                atomic.Int64
 	toImage, fromImage, imageLost           atomic.Int64
 
 	// mu guards all that follows. It is held throughout a save, but never while a page is fetched or installed.
@@ -251,6 +254,7 @@ func (p *Pager) Stats() Stats {
 		FaultTime:  time.Duration(p.faultTime.Load()),
 		Sweeps:     p.sweeps.Load(),
 		Prefetched: p.prefetched.Load(),
+		OwnSwept:   p.ownSwept.Load(),
 		Faulted:    p.faulted.Load(),
 		Written:    p.written.Load(),
 		Discarded:  p.discarded.Load(),

@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/torpor-dev/torpor/internal/actor"
 )
 
 // ram is a Memory whose working set is all of it.
@@ -35,7 +37,7 @@ func (m *ram) WorkingSet(context.Context) ([]uint32, error) {
 	return slices.Sorted(maps.Keys(m.pages)), nil
 }
 
-func (m *ram) Load(_ context.Context, pages []uint32, fn func(uint32, []byte) error) error {
+func (m *ram) LoadRuns(_ context.Context, pages []uint32, fn func([]actor.PageRun) error) error {
 	m.mu.Lock()
 	now := maps.Clone(m.pages)
 	m.mu.Unlock()
@@ -44,7 +46,7 @@ func (m *ram) Load(_ context.Context, pages []uint32, fn func(uint32, []byte) er
 		<-m.gate
 	}
 	for _, page := range pages {
-		if err := fn(page, now[page]); err != nil {
+		if err := fn([]actor.PageRun{{First: page, Data: now[page]}}); err != nil {
 			return err
 		}
 	}

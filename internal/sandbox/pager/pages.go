@@ -82,8 +82,18 @@ func (d *digests) put(i int, sum digest) {
 	d.set |= 1 << i
 }
 
-// reserve makes room for so many digests in all.
-func (d *digests) reserve(count int) { d.list = slices.Grow(d.list, count-len(d.list)) }
+// reserve gives the zero digest to those of a set of pages that have none. They can then be put in any order, and no other moves.
+func (d *digests) reserve(set uint64) {
+	if set&^d.set == 0 {
+		return
+	}
+	old := *d
+	d.set |= set
+	d.list = make([]digest, bits.OnesCount64(d.set))
+	for lo, hi := range runs(old.set) {
+		copy(d.list[d.position(lo):], old.list[old.position(lo):][:hi-lo])
+	}
+}
 
 // keepOnly forgets the digests of the pages that are not in a set.
 func (d *digests) keepOnly(set uint64) {

@@ -18,6 +18,8 @@ func TestDigestsAgainstAnArray(t *testing.T) {
 					want[i] = digest{}
 				}
 			}
+		} else if random.IntN(20) == 0 {
+			sums.reserve(random.Uint64() & random.Uint64())
 		} else {
 			i := random.IntN(blockPages)
 			want[i] = digest{step, 1}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/iopriority"
 )
 
@@ -134,9 +135,9 @@ type endlessSweep struct {
 	entered, left chan struct{}
 }
 
-func (m endlessSweep) Load(ctx context.Context, pages []uint32, fn func(uint32, []byte) error) error {
+func (m endlessSweep) LoadRuns(ctx context.Context, pages []uint32, fn func([]actor.PageRun) error) error {
 	if len(pages) < 100 {
-		return m.ram.Load(ctx, pages, fn)
+		return m.ram.LoadRuns(ctx, pages, fn)
 	}
 	close(m.entered)
 	<-ctx.Done()
@@ -160,9 +161,9 @@ type starvedFill struct {
 	entered chan struct{}
 }
 
-func (m starvedFill) Load(ctx context.Context, pages []uint32, fn func(uint32, []byte) error) error {
+func (m starvedFill) LoadRuns(ctx context.Context, pages []uint32, fn func([]actor.PageRun) error) error {
 	if iopriority.Of(ctx) != iopriority.Background {
-		return m.ram.Load(ctx, pages, fn)
+		return m.ram.LoadRuns(ctx, pages, fn)
 	}
 	close(m.entered)
 	<-ctx.Done()

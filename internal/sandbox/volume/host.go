@@ -85,18 +85,22 @@ func Clean(dir string) error {
 }
 
 // labelOf returns what the loop devices of dir's Host have in the name of their file.
+// Containers share a machine's loop devices, and may each have a folder at one path. So the label also tells which folder dir is in.
 func labelOf(dir string) string {
 	if abs, err := filepath.Abs(dir); err == nil {
 		dir = abs
 	}
-	sum := sha256.Sum256([]byte(dir))
+	var parent unix.Stat_t
+	_ = unix.Stat(filepath.Dir(dir), &parent) // If there is none, the path alone must do.
+	sum := sha256.Sum256(fmt.Append(nil, dir, " ", parent.Dev, parent.Ino))
 	return fmt.Sprintf("torpor-%x", sum[:8])
 }
 
 // Host mounts the volumes of one node. If the volume server dies, all of them fail, and a new one is started.
 type Host struct {
-	dir string
-	log *slog.Logger
+	dir   string
+	label string
+	log   *slog.Logger
 
 	mu       sync.Mutex
 	server   *fusefile.Server // server is guarded by mu, and is nil once the Host is closed.
@@ -115,7 +119,7 @@ func NewHost(dir string, log *slog.Logger) (*Host, error) {
 	if log == nil {
 		log = slog.Default()
 	}
-	return &Host{dir: dir, log: log, server: server}, nil
+	return &Host{dir: dir, label: labelOf(dir), log: log, server: server}, nil
 }
 
 // Close stops the volume server. Volumes that are still attached fail.
@@ -147,14 +151,14 @@ func (h *Host) addFile(size int64) (*fusefile.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := server.Add(labelOf(h.dir), size)
+	file, err := server.Add(h.label, size)
 	if !errors.Is(err, fusefile.ErrServerDied) {
 		return file, err
 	}
 	if server, err = h.serverOtherThan(server); err != nil {
 		return nil, err
 	}
-	return server.Add(labelOf(h.dir), size)
+	return server.Add(h.label, size)
 }
 
 // serverOtherThan returns the volume server. If that is the one that the caller found dead, it replaces it first.

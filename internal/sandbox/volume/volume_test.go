@@ -422,3 +422,21 @@ func BenchmarkColdRead(b *testing.B) {
 		})
 	}
 }
+
+// Two containers can have different folders at one path, and see the same loop devices.
+func TestCleanDoesNotWaitForTheVolumesOfAnotherFolderAtTheSamePath(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node")
+	dir := filepath.Join(path, "volumes")
+	must(t, os.Mkdir(path, 0o700))
+	h, err := NewHost(dir, slog.New(slog.DiscardHandler))
+	must(t, err)
+	t.Cleanup(func() { must(t, h.Close()) })
+	attach(t, h, build(t, h, minSize), minSize)
+	if len(boundLoops(labelOf(dir))) == 0 {
+		t.Fatal("the folder's own volume is not seen")
+	}
+
+	must(t, os.Rename(path, path+"-hidden"))
+	must(t, os.Mkdir(path, 0o700))
+	must(t, Clean(dir))
+}

@@ -1,5 +1,6 @@
 // Package cooling finds the actors that have slept for long, and makes them cheap to keep. It moves their live pages to
 // the cold tier, or compacts them in the store if there is no bucket. docs/cold-tier.md says what an operator sees of that.
+// It also tidies sleepers that are not yet cold, if their packs have many dead bytes: see tidy.go.
 //
 // No index of last use exists, since every commit would have to keep it. Instead the nodes read all the records once in
 // a while. They share one cursor: a node advances it past a few cold actors, and then moves those, one at a time.
@@ -55,6 +56,10 @@ type Config struct {
 	Close func(context.Context, actor.Record) (actor.Record, error)
 	// Busy reports whether this node is serving actors.
 	Busy func() bool
+	// Calm reports whether most of this node's workers are free.
+	Calm func() bool
+	// Warm reports whether an actor's last node may still have its sandbox, or some of its packs.
+	Warm func(context.Context, actor.Record) bool
 	// Passed is called after each step of a move, with one of Steps.
 	Passed func(step string)
 	Stats  *Stats
@@ -63,7 +68,7 @@ type Config struct {
 
 // Stats counts this node's work.
 type Stats struct {
-	Moved   atomic.Int64 // Moved counts the actors that it has moved to the bucket, or compacted.
+	Moved   atomic.Int64 // Moved counts the actors that it has moved to the bucket, compacted or tidied.
 	Live    atomic.Int64 // Live counts the live bytes that those actors had in packs of their own.
 	Failed  atomic.Int64 // Failed counts the moves that have failed, other than by a wake or a deletion.
 	Stalled atomic.Int64 // Stalled is 1 if its last look at the bucket failed, and otherwise 0.
@@ -118,7 +123,11 @@ func (m *mover) look(ctx context.Context) error {
 			return err
 		}
 		for _, rec := range due {
-			err := m.move(ctx, rec)
+			work := m.tidy
+			if m.isDue(rec) {
+				work = m.move
+			}
+			err := work(ctx, rec)
 			if err == nil || ctx.Err() != nil || errors.Is(err, actor.ErrFenced) {
 				continue
 			}
@@ -132,7 +141,8 @@ func (m *mover) look(ctx context.Context) error {
 	return nil
 }
 
-// takeTurn advances the cursor, and returns the cold actors that it has passed. more is set if the node should take another turn.
+// takeTurn advances the cursor, and returns the actors to move or tidy that it has passed.
+// more is set if the node should take another turn.
 func (m *mover) takeTurn(ctx context.Context) (due []actor.Record, more bool, err error) {
 	cursor, err := m.Registry.Cooling().Cursor(ctx)
 	// Clocks differ, and one that was far ahead must not put off the next pass.
@@ -149,7 +159,7 @@ func (m *mover) takeTurn(ctx context.Context) (due []actor.Record, more bool, er
 			break
 		}
 		cursor.After = rec.ID
-		if m.isDue(rec) {
+		if m.isDue(rec) || m.mayTidy(rec) {
 			due = append(due, rec)
 		}
 	}
@@ -164,21 +174,21 @@ func (m *mover) takeTurn(ctx context.Context) (due []actor.Record, more bool, er
 }
 
 // isDue reports whether an actor has packs of its own, has slept for long enough, and has yet to reach the goal.
-// One that was last saved by a release that kept no dates counts as having slept since this node started.
 func (m *mover) isDue(rec actor.Record) bool {
+	return m.hasSlept(rec, m.After) && rec.Head.Root.Pack.Owner == rec.UID && rec.Cooling().Stage < m.goal
+}
+
+// hasSlept reports whether an actor has been at rest for so long.
+// One that was last saved by a release that kept no dates counts as having slept since this node started.
+func (m *mover) hasSlept(rec actor.Record, length time.Duration) bool {
 	lastUse := time.Unix(cmp.Or(rec.Usage.LastUse, m.started.Unix())+1, 0) // The record's time is rounded down.
-	atRest := !rec.Unsaved && rec.Hold.IsZero() && time.Since(lastUse) >= m.After
-	return atRest && rec.Head.Root.Pack.Owner == rec.UID && rec.Cooling().Stage < m.goal
+	return !rec.Unsaved && rec.Hold.IsZero() && time.Since(lastUse) >= length
 }
 
 // mayWrite reports whether the bucket is there or, if the node has none, whether the store has room for a second copy of an actor.
 func (m *mover) mayWrite(ctx context.Context) bool {
 	if m.goal == actor.Compacted {
-		nearlyFull := false
-		if bounded, ok := m.Store.(store.Bounded); ok {
-			_, nearlyFull = bounded.NearlyFull()
-		}
-		return !nearlyFull
+		return m.storeHasRoom()
 	}
 	err := m.reachBucket(ctx)
 	if err == nil {
@@ -187,6 +197,14 @@ func (m *mover) mayWrite(ctx context.Context) bool {
 		m.Log.Warn("the cold tier's bucket cannot be used, so no actor moves there, and those that are there cannot wake", "error", err)
 	}
 	return err == nil
+}
+
+func (m *mover) storeHasRoom() bool {
+	nearlyFull := false
+	if bounded, ok := m.Store.(store.Bounded); ok {
+		_, nearlyFull = bounded.NearlyFull()
+	}
+	return !nearlyFull
 }
 
 func (m *mover) reachBucket(ctx context.Context) error {

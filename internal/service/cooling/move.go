@@ -53,11 +53,7 @@ func (m *mover) move(ctx context.Context, rec actor.Record) error {
 	if err != nil || !m.isDue(rec) || !ownership.MayMove(rec) {
 		return fencedIfDeleted(err)
 	}
-	err = m.moveSleeper(ctx, rec)
-	// The packs of an actor that has woken may have been collected, which is no failure.
-	if err != nil && errors.Is(m.checkUnchanged(ctx, rec), actor.ErrFenced) {
-		return actor.ErrFenced
-	}
+	err = m.fencedIfChanged(ctx, rec, m.moveSleeper(ctx, rec))
 	if errors.Is(err, actor.ErrDamaged) {
 		if rec, shed := m.shedDamagedFallbacks(ctx, rec); shed {
 			return m.move(ctx, rec)
@@ -114,12 +110,17 @@ func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
 	if _, err := m.Close(ctx, rec); err != nil { // A paused actor may still have a sandbox, which the new head would not match.
 		return err
 	}
-	first := ownership.FirstMoved(rec, actor.NewNonce(), m.goal)
+	return m.runRewrite(ctx, rec, rewrite, m.goal)
+}
+
+// runRewrite takes the steps of a move, once the packs to empty have been chosen. to is actor.Uncooled if it is only to tidy the actor.
+func (m *mover) runRewrite(ctx context.Context, rec actor.Record, rewrite *checkpoint.Rewrite, to actor.CoolingStage) error {
+	first := ownership.FirstMoved(rec, actor.NewNonce(), to)
 	move, err := m.Registry.Cooling().Begin(ctx, rec, registry.Move{First: first, By: m.Self})
 	if err != nil {
 		return err
 	}
-	if err := m.writeAndCommit(ctx, rec, move, rewrite); err != nil {
+	if err := m.writeAndCommit(ctx, rec, move, rewrite, to); err != nil {
 		return errors.Join(err, m.Registry.Cooling().GiveUp(ctx, move))
 	}
 	m.Stats.Live.Add(rewrite.Live())
@@ -128,7 +129,9 @@ func (m *mover) moveSleeper(ctx context.Context, rec actor.Record) error {
 	return nil
 }
 
-func (m *mover) writeAndCommit(ctx context.Context, rec actor.Record, move registry.Move, rewrite *checkpoint.Rewrite) error {
+func (m *mover) writeAndCommit(
+	ctx context.Context, rec actor.Record, move registry.Move, rewrite *checkpoint.Rewrite, to actor.CoolingStage,
+) error {
 	// A registry that is rebuilt then knows of the move, and has its packs collected. The catalog then has the head's commit too.
 	if err := m.Registry.AwaitCatalog(ctx, move.Revision, true); err != nil {
 		return err
@@ -140,6 +143,9 @@ func (m *mover) writeAndCommit(ctx context.Context, rec actor.Record, move regis
 		return err
 	}
 	m.Passed(stepWritten)
+	if to == actor.Uncooled && done.Freed <= 0 {
+		return errNoGain
+	}
 	rec.Usage.Stored = done.Own
 	rec.Usage.Cold = done.OwnCold
 	rec.Fallbacks = slices.Clone(rec.Fallbacks)
@@ -176,6 +182,15 @@ func (m *mover) checkUnchanged(ctx context.Context, rec actor.Record) error {
 		return actor.ErrFenced
 	}
 	return fencedIfDeleted(err)
+}
+
+// fencedIfChanged returns actor.ErrFenced in place of an error, unless rec is still the actor's record.
+// The packs of an actor that has woken may have been collected, which is no failure.
+func (m *mover) fencedIfChanged(ctx context.Context, rec actor.Record, err error) error {
+	if err != nil && errors.Is(m.checkUnchanged(ctx, rec), actor.ErrFenced) {
+		return actor.ErrFenced
+	}
+	return err
 }
 
 func fencedIfDeleted(err error) error {

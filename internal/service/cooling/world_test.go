@@ -134,6 +134,8 @@ func (w *world) newMover(name string) *mover {
 		Alive:  func(h actor.Holder) bool { return h.Node != "dead" },
 		Close:  func(_ context.Context, rec actor.Record) (actor.Record, error) { return rec, nil },
 		Busy:   func() bool { return false },
+		Calm:   func() bool { return true },
+		Warm:   func(context.Context, actor.Record) bool { return true },
 		Passed: func(string) {},
 	})
 	if m.goal == actor.InBucket {

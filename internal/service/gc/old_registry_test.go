@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 )
 
@@ -62,10 +63,10 @@ func TestANodeThatKnewTheRealRegistryCollectsNothingFromAnOldOne(t *testing.T) {
 	before := w.stored()
 
 	c := &collector{Config: Config{Registry: w.reg, Store: w.store, Stats: new(Stats), Log: slog.New(slog.DiscardHandler)}}
-	if err := c.scan(w.ctx, 0, 1); !errors.Is(err, registry.ErrReplaced) {
+	if err := c.scan(w.ctx, 0, 1); !errors.Is(err, kv.ErrReplaced) {
 		t.Errorf("a scan of the old registry's notes ended with %v", err)
 	}
-	if _, err := c.attempt(w.ctx, note, new(progress)); !errors.Is(err, registry.ErrReplaced) {
+	if _, err := c.attempt(w.ctx, note, new(progress)); !errors.Is(err, kv.ErrReplaced) {
 		t.Errorf("an attempt at a note that had been read ended with %v", err)
 	}
 	if after := w.stored(); !maps.Equal(before, after) {

@@ -106,7 +106,7 @@ func (w Warden) judge(ctx context.Context, servers replica.Servers, failed map[s
 
 // keepsALog reports whether a log may name the server. A seal does without the word of a keeper that has been removed.
 func (w Warden) keepsALog(ctx context.Context, server string) bool {
-	keeps, err := w.Registry.Stores().KeepsALog(ctx, server)
+	keeps, err := w.Registry.NodeLogs().KeepsALog(ctx, server)
 	return keeps || err != nil
 }
 

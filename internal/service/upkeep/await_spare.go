@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 	"github.com/torpor-dev/torpor/internal/storage/store/roster"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -29,7 +29,7 @@ func (c Cluster) BeginRetirement(ctx context.Context, name string) error {
 		}
 		if !needed {
 			err := c.Registry.Stores().MarkRetiringAmong(ctx, name, listed, replica.Copies)
-			if errors.Is(err, registry.ErrStoresChanged) { // Another retirement may have taken the spare.
+			if errors.Is(err, storelist.ErrStoresChanged) { // Another retirement may have taken the spare.
 				continue
 			}
 			return err

@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/builds"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
@@ -41,7 +42,7 @@ type CheckableStore interface {
 }
 
 // Check reads the catalog, every template and every head from a store that keeps storeCopies copies. The nodes help.
-func (c Cluster) Check(ctx context.Context, st CheckableStore, storeCopies int, check registry.SharedCheck) (storecheck.Summary, error) {
+func (c Cluster) Check(ctx context.Context, st CheckableStore, storeCopies int, check storelist.SharedCheck) (storecheck.Summary, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	key, err := datakey.Load(ctx, st, c.Keys)

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
 
@@ -18,7 +18,7 @@ func TestTheNodesFinishACheckWhoseCommandWasStopped(t *testing.T) {
 	const actors, parts = 22, 6
 	r := newRig(t, 3, 0)
 	r.addActors(actors)
-	check := registry.SharedCheck{Want: replica.Copies}
+	check := storelist.SharedCheck{Want: replica.Copies}
 	var own atomic.Int64
 	c := r.cluster()
 	c.Pace = counting(&own)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
-	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
 )
 
@@ -16,12 +16,12 @@ func TestANewCheckFindsWhatWasDamagedAfterAStoppedOne(t *testing.T) {
 	ctx := t.Context()
 	r := newRig(t, 3, 0)
 	r.addActors(2)
-	check := registry.SharedCheck{Want: replica.Copies}
-	stopped, err := r.reg.StoreChecks().Begin(ctx, registry.SharedCheck{
+	check := storelist.SharedCheck{Want: replica.Copies}
+	stopped, err := r.reg.StoreChecks().Begin(ctx, storelist.SharedCheck{
 		Name: storecheck.NameOf(check), Began: time.Now().Add(-time.Minute), Want: check.Want, Ends: []actor.ID{"a00001"},
 	})
 	must(t, err)
-	must(t, r.reg.StoreChecks().PutCheckedPart(ctx, stopped, 0, registry.CheckedPart{Ended: time.Now(), Sound: 2, Copies: 3}))
+	must(t, r.reg.StoreChecks().PutCheckedPart(ctx, stopped, 0, storelist.CheckedPart{Ended: time.Now(), Sound: 2, Copies: 3}))
 	_, err = r.Servers[0].Delete(ctx, r.packs()[0])
 	must(t, err)
 

@@ -13,6 +13,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/admin/storecheck"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/cold"
 	"github.com/torpor-dev/torpor/internal/storage/store/repair"
 	"github.com/torpor-dev/torpor/internal/storage/store/replica"
@@ -119,7 +120,7 @@ func (r *Retirement) prove(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	check := registry.SharedCheck{Want: replica.Copies, Leaving: r.Servers, ColdOnServers: state.MayBeRestored()}
+	check := storelist.SharedCheck{Want: replica.Copies, Leaving: r.Servers, ColdOnServers: registry.MayBeRestored(state)}
 	if r.groups == nil {
 		r.groups = r.groupsAmong(others.Servers())
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/registry/storelist"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -187,7 +188,7 @@ func (r *rig) startNodes(n int) *repair.Census {
 }
 
 func (r *rig) startHelper(name string, nodes func() []string, own *replica.Store) {
-	open := func(ctx context.Context, check registry.SharedCheck) (store.Counter, func()) {
+	open := func(ctx context.Context, check storelist.SharedCheck) (store.Counter, func()) {
 		st := OpenStaying(ctx, own, check.Leaving, r.Keys)
 		return st, st.Close
 	}
@@ -261,7 +262,7 @@ func (r *rig) awaitWhole() {
 	r.t.Helper()
 	eventually(r.t, func() error {
 		actors := len(r.packs())
-		summary, err := r.cluster().Check(r.t.Context(), r.st, replica.Copies, registry.SharedCheck{Want: replica.Copies})
+		summary, err := r.cluster().Check(r.t.Context(), r.st, replica.Copies, storelist.SharedCheck{Want: replica.Copies})
 		if err == nil && (len(summary.Problems) > 0 || summary.Actors < actors) {
 			err = fmt.Errorf("a check of %d actors found %+v", actors, summary)
 		}

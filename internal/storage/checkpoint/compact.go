@@ -33,6 +33,10 @@ const (
 	// The packs of the last recentSaves saves are not merged, and sparePacks more are allowed than the live bytes need.
 	recentSaves = 4
 	sparePacks  = 4
+	// One save spends up to cleanBatch of credit on cleaning. That leaves room for the index in its last pack.
+	cleanBatch = 2*pack.Size - pack.Size/8
+	// A sweep earns one byte of credit for each sweptPerCopied. That holds its dead pages near a fifth: see journal/aging.md.
+	sweptPerCopied = 256
 	// maxCredit bounds the credit that can be saved up for each purpose.
 	maxCredit = 3 * pack.Size
 	// copyReadTimeout bounds the wait for one batch of pages to copy.
@@ -61,11 +65,16 @@ func (c *credit) earn(changed, overhead int64) {
 	c.clean = min(c.clean+income-layout, maxCredit)
 }
 
+// earnForSweep adds to the credit for cleaning what a wake earns by sweeping so many bytes.
+func (c *credit) earnForSweep(bytes int64) { c.clean = min(c.clean+bytes/sweptPerCopied, maxCredit) }
+
 // A compaction is the part of a save that copies unchanged pages.
 type compaction struct {
 	*save
 	deadline    time.Time     // deadline is when compaction stops reading.
 	readTimeout time.Duration // readTimeout bounds each read.
+	// isSwept is set if each wake sweeps all of memory. Its layout is then of no use, but each dead page in its packs is read.
+	isSwept bool
 }
 
 // limitReads gives each read and all of them together a time. They get at most half of the time that the save has left.
@@ -84,11 +93,18 @@ func (s *save) compact() error {
 	if room, tight := c.tightRoom(); tight {
 		return c.cleanTightly(room)
 	}
+	c.isSwept = s.im.Memory.IsAlwaysSwept()
 	c.gatherLeaves()
 	layoutIsDue := s.im.compactions%layoutEvery == 0
 	s.im.compactions++
+	if layoutIsDue && c.isSwept {
+		c.child.credit.earnForSweep(int64(c.parent.index.Count(index.Memory)) * pageSize)
+	}
 	if layoutIsDue {
 		for _, space := range pagedSpaces {
+			if c.isSwept && usedWith(space) == index.Memory {
+				continue
+			}
 			if err := c.gather(space); err != nil {
 				return err
 			}
@@ -201,7 +217,7 @@ func (c *compaction) gather(space index.Space) error {
 	return c.copyPages(space, pages)
 }
 
-// clean copies all the live pages and leaves out of the packs that overLimit, toFreeRoom or toMerge picks.
+// clean copies all the live pages and leaves out of the packs that overLimit, toFreeRoom, toMerge or toSpeedSweeps picks.
 func (c *compaction) clean() error {
 	old, added := c.edit.Packs()
 	old = c.worthCopying(old)
@@ -213,6 +229,9 @@ func (c *compaction) clean() error {
 	}
 	if len(victims) == 0 {
 		victims, cost = toMerge(old, c.child.credit.clean)
+		if c.isSwept {
+			victims, cost = toSpeedSweeps(own, victims, cost, c.child.credit.clean)
+		}
 	}
 	if len(victims) == 0 {
 		return nil
@@ -309,11 +328,10 @@ func toMerge(old []index.Pack, credit int64) (victims map[uint32]bool, cost int6
 	if len(old) <= needed+max(needed/5, sparePacks) {
 		return nil, 0
 	}
-	const batch = 2*pack.Size - pack.Size/8 // This leaves room for the index in the last pack.
 	slices.SortStableFunc(old, func(a, b index.Pack) int { return cmp.Compare(a.Live, b.Live) })
 	for _, p := range old {
 		muchLarger := len(victims) >= 2 && p.Live > max(2*cost, 64<<10)
-		if p.Live > pack.Size/2 || cost+p.Live > batch || muchLarger {
+		if p.Live > pack.Size/2 || cost+p.Live > cleanBatch || muchLarger {
 			break
 		}
 		victims[p.Serial] = true
@@ -321,6 +339,27 @@ func toMerge(old []index.Pack, credit int64) (victims map[uint32]bool, cost int6
 	}
 	if len(victims) < 2 || cost > credit {
 		return nil, 0
+	}
+	return victims, cost
+}
+
+// toSpeedSweeps adds to toMerge's results the emptiest packs that are a quarter dead or more. It waits until the credit allows
+// a batch that gets packs of its own.
+func toSpeedSweeps(old []index.Pack, merged map[uint32]bool, mergeCost, credit int64) (victims map[uint32]bool, cost int64) {
+	victims = map[uint32]bool{}
+	maps.Copy(victims, merged)
+	cost = mergeCost
+	old = slices.DeleteFunc(slices.Clone(settled(old)), func(p index.Pack) bool { return merged[p.Serial] })
+	slices.SortStableFunc(old, emptiestFirst)
+	for _, p := range old {
+		if 4*p.Live > 3*p.Size || cost+p.Live > cleanBatch {
+			break
+		}
+		victims[p.Serial] = true
+		cost += p.Live
+	}
+	if cost < pack.Size/2 || cost > credit {
+		return merged, mergeCost
 	}
 	return victims, cost
 }

@@ -74,6 +74,8 @@ type Config struct {
 	// LinkHasRoom, if set, reports whether the link to the store can carry bytes that may never be used.
 	// While it can, a fault that goes to another machine also reads the frames around its own.
 	LinkHasRoom func() bool
+	// LinkBytesPerFault, if set, returns how many bytes that link carries in the time of one fault, or zero if that is not known.
+	LinkBytesPerFault func() int64
 	// MayLoadWhole, if set, reports whether the node can spare the processors and the RAM to load, on a guess, all of an actor
 	// that then holds so many bytes of its own.
 	MayLoadWhole func(bytes int64) bool
@@ -99,9 +101,10 @@ type Engine struct {
 	retrying   retryTurn
 	claims     claims
 	// largePacks has a value for each pack that holds one of packBuffers. All saves share its capacity.
-	largePacks   chan struct{}
-	keepBuild    func(ctx context.Context, build string) error // keepBuild is Config.KeepBuild.
-	mayLoadWhole func(bytes int64) bool                        // mayLoadWhole may be nil.
+	largePacks    chan struct{}
+	keepBuild     func(ctx context.Context, build string) error // keepBuild is Config.KeepBuild.
+	mayLoadWhole  func(bytes int64) bool                        // mayLoadWhole may be nil.
+	bytesPerFault func() int64                                  // bytesPerFault is Config.LinkBytesPerFault.
 
 	life context.Context // life ends when the engine is closed.
 	end  context.CancelCauseFunc
@@ -141,7 +144,8 @@ func NewEngine(cfg Config) (*Engine, error) {
 		processors: runtime.GOMAXPROCS(0),
 		keepBuild:  cfg.KeepBuild,
 
-		mayLoadWhole: cfg.MayLoadWhole,
+		mayLoadWhole:  cfg.MayLoadWhole,
+		bytesPerFault: cfg.LinkBytesPerFault,
 	}
 	if sweepMemory > 0 {
 		if err := e.reader.AllowSweeps(sweepMemory); err != nil {

@@ -107,7 +107,7 @@ func (in *Inherited) Read(ctx context.Context, fn func(first uint32, data []byte
 	var passed atomic.Int64
 	err := in.from.readForGuest(ctx, index.Memory, pages, true, func(batch []page) error {
 		passed.Add(int64(len(batch)))
-		return passRuns(batch, fn)
+		return passRuns(batch, eachRun(fn))
 	})
 	if err == nil && passed.Load() != int64(len(pages)) {
 		err = fmt.Errorf("%w: %d of %d pages could be read", actor.ErrDamaged, passed.Load(), len(pages))

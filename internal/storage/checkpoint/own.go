@@ -67,7 +67,9 @@ func (s *Space) hasRoomToSweep(stored *storedCheckpoint, own int) bool {
 		return true
 	}
 	if s.id == index.Disk { // Memory has the first claim on the RAM, since its pages cost less to sweep.
-		own += min(stored.countOwn(index.Memory, smallSpace), smallSpace)
+		if memory := stored.countOwn(index.Memory, smallMemory); memory <= smallMemory {
+			own += memory
+		}
 	}
 	return !e.reader.SweepsAreSlow() && (e.mayLoadWhole == nil || e.mayLoadWhole(int64(own)*pageSize))
 }

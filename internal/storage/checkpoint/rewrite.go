@@ -49,6 +49,8 @@ type Rewritten struct {
 	Fallbacks []actor.Root // Fallbacks is in the order in which OpenRewrite got them.
 	// ColdUpTo has, for each of those, the size of the owner's cold packs that it or a newer checkpoint names.
 	ColdUpTo []int64
+	// Freed is by how many bytes the owner's packs shrink. It may be negative, if checkpoints had patched one page in different ways.
+	Freed int64
 }
 
 // OpenRewrite reads the manifests of a head that its owner has saved, and of its fallbacks, the newest first. cold is as in Config.
@@ -112,13 +114,13 @@ func (r *Rewrite) Choose(free []actor.PackID, to actor.CoolingStage) bool {
 
 // Run writes the new packs, under names that count up from first. After an error some of them may exist.
 //
-// Preconditions: Choose has reported true, and Run has not been called before.
+// Preconditions: Choose or ChooseDirtiest has reported true, and Run has not been called before.
 func (r *Rewrite) Run(ctx context.Context, first actor.PackID) (Rewritten, error) {
 	if reader := r.from[0].reader; reader.Cold != nil {
 		reader.Cold = newBulkReader(reader.Cold)
 	}
 	done := Rewritten{Fallbacks: slices.Clone(r.fallbacks), ColdUpTo: make([]int64, len(r.fallbacks))}
-	cold := actor.PackSizes{}
+	cold, kept := actor.PackSizes{}, actor.PackSizes{}
 	dropped := maps.Clone(r.own)
 	var newer *rewriting
 	for _, from := range r.from {
@@ -127,7 +129,11 @@ func (r *Rewrite) Run(ctx context.Context, first actor.PackID) (Rewritten, error
 			return Rewritten{}, err
 		}
 		for _, p := range one.child.index.Packs {
-			if p.ID.IsCold() && p.ID.Owner == from.owner {
+			if p.ID.Owner != from.owner {
+				continue
+			}
+			kept[p.ID] = max(kept[p.ID], p.Size)
+			if p.ID.IsCold() {
 				cold[p.ID] = p.Size
 			}
 		}
@@ -142,6 +148,8 @@ func (r *Rewrite) Run(ctx context.Context, first actor.PackID) (Rewritten, error
 		}
 		newer = one
 	}
+	before, _ := totals(slices.Collect(maps.Values(r.own)), nil)
+	done.Freed = before - kept.Total()
 	done.Dropped = slices.SortedFunc(maps.Keys(dropped), actor.PackID.Compare)
 	return done, nil
 }

@@ -29,7 +29,7 @@ type Space struct {
 	matcher  *workset.Matcher // matcher is nil until prepareMatcher, or the first miss of the awake period.
 }
 
-// runPages is the most pages that Load passes in one call.
+// runPages is the most pages that LoadRuns passes in one call.
 const runPages = 64
 
 var (
@@ -65,35 +65,60 @@ func (s *Space) ReadAt(p []byte, off int64) error {
 	})
 }
 
-// Load fetches sorted pages in parallel, and calls fn, concurrently, with runs of them as they arrive. It passes each
-// page once, and leaves out pages of zeros. data is valid only during the call, and fn must not change it.
+// LoadRuns fetches sorted pages in parallel, and calls fn, concurrently, with runs of them as they arrive. It passes each
+// page once, and leaves out pages of zeros. The runs are valid only during the call, and fn must not change them.
 // Many pages of memory are swept.
-func (s *Space) Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
+func (s *Space) LoadRuns(ctx context.Context, pages []uint32, fn func([]actor.PageRun) error) error {
 	return s.loadRuns(ctx, pages, s.id == index.Memory && len(pages) >= sweepPages, fn)
+}
+
+// Load is LoadRuns for one run at a time.
+func (s *Space) Load(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
+	return s.LoadRuns(ctx, pages, eachRun(fn))
 }
 
 // Sweep is Load for many pages that are needed only once. It is much quicker, but leaves few of them in the caches.
 func (s *Space) Sweep(ctx context.Context, pages []uint32, fn func(first uint32, data []byte) error) error {
-	return s.loadRuns(ctx, pages, true, fn)
+	return s.loadRuns(ctx, pages, true, eachRun(fn))
 }
 
-func (s *Space) loadRuns(ctx context.Context, pages []uint32, sweep bool, fn func(first uint32, data []byte) error) error {
+func eachRun(fn func(first uint32, data []byte) error) func([]actor.PageRun) error {
+	return func(runs []actor.PageRun) error {
+		for _, run := range runs {
+			if err := fn(run.First, run.Data); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (s *Space) loadRuns(ctx context.Context, pages []uint32, sweep bool, fn func([]actor.PageRun) error) error {
 	return s.load(ctx, pages, sweep, func(batch []page) error { return passRuns(batch, fn) })
 }
 
-// passRuns calls fn with each run of neighbours in a batch.
-func passRuns(batch []page, fn func(first uint32, data []byte) error) error {
+// passRuns calls fn with the runs of neighbours in a batch, as many at once as runPages allows.
+func passRuns(batch []page, fn func([]actor.PageRun) error) error {
 	buf, free := runBuffers.Get()
 	defer free()
+	runs := make([]actor.PageRun, 0, min(len(batch), runPages))
 	for len(batch) > 0 {
-		n := 1
-		for n < min(len(batch), runPages) && batch[n].n == batch[0].n+uint32(n) {
-			n++
+		runs = runs[:0]
+		for taken := 0; len(batch) > 0; {
+			n := 1
+			for n < min(len(batch), runPages) && batch[n].n == batch[0].n+uint32(n) {
+				n++
+			}
+			if taken+n > runPages {
+				break
+			}
+			runs = append(runs, actor.PageRun{First: batch[0].n, Data: joinPages(batch[:n], buf[taken*pageSize:])})
+			taken += n
+			batch = batch[n:]
 		}
-		if err := fn(batch[0].n, joinPages(batch[:n], buf)); err != nil {
+		if err := fn(runs); err != nil {
 			return err
 		}
-		batch = batch[n:]
 	}
 	return nil
 }
@@ -139,7 +164,7 @@ func (s *Space) load(ctx context.Context, pages []uint32, sweep bool, fn func([]
 	}
 	err := s.im.read(ctx, parent, func(ctx context.Context, from *storedCheckpoint) error {
 		var mu sync.Mutex
-		var done []uint32
+		done := make([]uint32, 0, len(stored))
 		err := from.readForGuest(ctx, s.id, stored, sweep, func(batch []page) error {
 			if err := fn(batch); err != nil {
 				return callerError{err}
@@ -179,6 +204,9 @@ func (s *Space) readLayers(pages []uint32) (unsaved []page, stored []uint32, par
 	defer im.mu.RUnlock()
 	if err := context.Cause(im.life); err != nil {
 		return nil, nil, nil, err
+	}
+	if len(im.top.pages[s.id]) == 0 && len(s.cutLocked()) == 0 {
+		return nil, im.parent.index.Among(s.id, pages), im.parent, nil
 	}
 	stored = make([]uint32, 0, len(pages))
 	for _, n := range pages {

@@ -96,7 +96,8 @@ func (s *storedCheckpoint) readLeaves(ctx context.Context, branches []*index.Bra
 		if err != nil {
 			return err
 		}
-		wants = append(wants, fetch.Want{Ref: ref, Size: leafWeight, Keep: ref.Pack.Owner != s.owner, Tag: i})
+		isOwn := ref.Pack.Owner == s.owner
+		wants = append(wants, fetch.Want{Ref: ref, Size: leafWeight, Keep: !isOwn, Borrow: isOwn, Tag: i})
 	}
 	if len(wants) == 0 {
 		return nil

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/fetch"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/index"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pageset"
@@ -22,6 +24,10 @@ const (
 	sweepPages = 4 << 20 / pageSize
 	// A stretch reads across gaps of up to sweepGap, which a disk passes in less time than a call takes.
 	sweepGap = 64 << 10
+	// At least one byte in leastDensity of a stretch is wanted. A large sweep of this machine's disk goes down to one in
+	// leastNearDensity, since its loose pages would cost more than the bytes between them do: see journal/aging.md.
+	leastDensity     = 2
+	leastNearDensity = 8
 	// The newest programPages of those that compress well go first. They are likely a program's own state, without which that
 	// cannot begin.
 	programPages = 32 << 20 / pageSize
@@ -40,17 +46,19 @@ func (s *storedCheckpoint) readFew(ctx context.Context, space index.Space, pages
 func (s *storedCheckpoint) sweep(ctx context.Context, space index.Space, pages []uint32, fn func([]page) error) error {
 	branches := s.index.Covering(space, pages)
 	leafErr := s.readLeaves(ctx, branches)
-	stretches, loose := s.planSweep(runsOf(branches, pages))
+	stretches, loose := s.planSweep(runsOf(branches, pages), len(pages) >= fetch.LargeSweep)
 	var looseErr error
 	var looseRead sync.WaitGroup
 	looseRead.Go(func() { looseErr = s.readLoose(ctx, space, loose, fn) })
 	var missed []fetch.Run
 	var err error
 	if len(stretches) > 0 {
-		missed, err = s.reader.Sweep(ctx, stretches, func(first uint32, data []byte) error {
-			batch := make([]page, len(data)/pageSize)
-			for i := range batch {
-				batch[i] = page{first + uint32(i), data[i*pageSize:][:pageSize]}
+		missed, err = s.reader.Sweep(ctx, stretches, func(runs []actor.PageRun) error {
+			batch := make([]page, 0, fetch.RunPages)
+			for _, run := range runs {
+				for i := range len(run.Data) / pageSize {
+					batch = append(batch, page{run.First + uint32(i), run.Data[i*pageSize:][:pageSize]})
+				}
 			}
 			return fn(batch)
 		})
@@ -64,7 +72,9 @@ func (s *storedCheckpoint) sweep(ctx context.Context, space index.Space, pages [
 
 // runsOf returns the runs that the sorted pages make, in the order in which they lie in the packs, with the newest pack first.
 // It leaves out pages of zeros, and those whose leaves have not been read.
-func runsOf(branches []*index.Branch, pages []uint32) (runs []fetch.Run) {
+func runsOf(branches []*index.Branch, pages []uint32) []fetch.Run {
+	// A save writes its pages in a few ascending series, so each pack's runs are nearly in order already.
+	byPack := map[uint32]*[]fetch.Run{}
 	for _, b := range branches {
 		if b.Leaf() == nil {
 			continue
@@ -81,18 +91,27 @@ func runsOf(branches []*index.Branch, pages []uint32) (runs []fetch.Run) {
 				for n < most && pages[n] == first+n {
 					n++
 				}
-				runs = append(runs, fetch.Run{First: first, Count: n, Loc: loc.After(first - start)})
+				runs := byPack[loc.Serial]
+				if runs == nil {
+					runs = new([]fetch.Run)
+					byPack[loc.Serial] = runs
+				}
+				*runs = append(*runs, fetch.Run{First: first, Count: n, Loc: loc.After(first - start)})
 				pages = pages[n:]
 			}
 		})
 	}
-	order := func(r fetch.Run) uint64 { return uint64(^r.Serial)<<32 | uint64(r.Offset) }
-	slices.SortFunc(runs, func(a, b fetch.Run) int { return cmp.Compare(order(a), order(b)) })
-	return runs
+	var packs [][]fetch.Run
+	for _, serial := range slices.Backward(slices.Sorted(maps.Keys(byPack))) {
+		runs := *byPack[serial]
+		slices.SortFunc(runs, func(a, b fetch.Run) int { return cmp.Compare(a.Offset, b.Offset) })
+		packs = append(packs, runs)
+	}
+	return slices.Concat(packs...)
 }
 
 // planSweep divides sorted runs into the stretches that are worth sweeping, and the loose rest.
-func (s *storedCheckpoint) planSweep(runs []fetch.Run) (stretches []fetch.Stretch, loose []fetch.Run) {
+func (s *storedCheckpoint) planSweep(runs []fetch.Run, isLarge bool) (stretches []fetch.Stretch, loose []fetch.Run) {
 	var compressed, plain []fetch.Stretch
 	firstPages := 0
 	sharesCache := s.sharesCache(runs)
@@ -102,7 +121,11 @@ func (s *storedCheckpoint) planSweep(runs []fetch.Run) (stretches []fetch.Stretc
 		stretch := fetch.Stretch{Pack: ref.Pack, Salt: ref.Salt, Runs: runs[:n]}
 		runs = runs[n:]
 		_, length := stretch.Bounds()
-		isDense := wanted >= sweepGap && 2*wanted >= length && length <= fetch.MaxStretch
+		density := leastDensity
+		if isLarge && s.reader.HasStretch(stretch) {
+			density = leastNearDensity
+		}
+		isDense := wanted >= sweepGap && density*wanted >= length && length <= fetch.MaxStretch
 		switch {
 		case err != nil || !isDense || sharesCache && ref.Pack.Owner != s.owner || !s.reader.Sweeps(stretch):
 			loose = append(loose, stretch.Runs...)

@@ -72,3 +72,29 @@ func TestASweepLeavesAStalledServerToTheReadsThatHedge(t *testing.T) {
 		t.Errorf("the server was asked %d times", n)
 	}
 }
+
+func TestAFarSweepIsPricedByWhatItsLinkCarriesDuringAFault(t *testing.T) {
+	a := newSweptActor(t)
+	const nearCost = leastPages / (pagesPerFault * sweepProcessors)
+	near := a.sweepAfter([]uint32{1})
+	// Half of the pages are random, so a sweep of leastPages carries between 200 and 400 MiB.
+	for _, c := range []struct {
+		name        string
+		hasRoom     bool
+		perFault    int64
+		least, most int
+	}{
+		{"a quick link with a long round trip", true, mib, near, near},
+		{"that link, while a wake waits for it", false, mib, nearCost, nearCost},
+		{"a slow link", false, mib / 16, 3200, 6400},
+		{"a quick link with no delay", true, mib / 16, farCost * nearCost / 3, farCost * nearCost / 3},
+	} {
+		a.cfg.LinkBytesPerFault = func() int64 { return c.perFault }
+		a.makeFar(c.hasRoom)
+		a.cfg.CacheBytes = 0
+		a.restart()
+		if after := a.sweepAfter([]uint32{1}); after < c.least || after > c.most {
+			t.Errorf("%s: a sweep begins after %d faults, want %d to %d", c.name, after, c.least, c.most)
+		}
+	}
+}

@@ -13,7 +13,7 @@ const (
 	// Each processor, up to sweepProcessors, sweeps pagesPerFault pages from this machine's disk while one fault is served.
 	pagesPerFault   = 32
 	sweepProcessors = 8
-	// A sweep from other machines costs farCost times as many faults.
+	// A sweep from other machines costs farCost times as many faults on a link with no delay, or on one that has not been measured.
 	farCost = 4
 	// The faults of a small guest are soon over, and a sweep would multiply the bytes of a crowd of them. So a guest is
 	// judged as if it had at least leastPages, and is not swept for fewer than minSweepFaults.
@@ -35,7 +35,7 @@ const (
 //
 // That is none if two of the last three periods were heavy. Otherwise the faults must have cost a third of a sweep,
 // and either be twice as many as the actor's light periods have, or have cost a whole one.
-// It is math.MaxInt while the link to the packs has no room.
+// While the link to the packs has no room, they must have cost a whole sweep over it. If that cost is not known, it is math.MaxInt.
 func (s *Space) SweepAfter() int {
 	after, heavy, _ := s.judgeSweep()
 	if heavy >= 2 {
@@ -61,10 +61,12 @@ func (s *Space) judgeSweep() (after, heavy int, isNear bool) {
 	slowness := parent.reader.DiskSlowness()
 	isNear = parent.isMostlyNear(parent.index.Packs)
 	if !isNear {
+		overLink := s.im.engine.linkCost(parent.index, stored)
 		if room := parent.reader.LinkHasRoom; room == nil || !room() {
-			return math.MaxInt, 0, false
+			return max(overLink, cost), 0, false
 		}
-		slowness = farCost
+		// A round trip makes each fault dearer too, so the sweep may be worth no more of them than a near one is.
+		slowness = min(max(float64(overLink)/float64(cost), 1), farCost)
 	}
 	cost = int(float64(cost) * slowness)
 	after = max(cost/3, minSweepFaults)
@@ -93,6 +95,22 @@ func (s *Space) judgeSweep() (after, heavy int, isNear bool) {
 // sweepCost returns how many faults take as long as a sweep of so many pages from this machine.
 func (e *Engine) sweepCost(pages int) int {
 	return pages / (pagesPerFault * min(e.processors, sweepProcessors))
+}
+
+// linkCost returns how many faults take as long as the link needs for so many of an index's pages, or math.MaxInt if that is not known.
+func (e *Engine) linkCost(x *index.Index, pages int) int {
+	var perFault, live int64
+	if e.bytesPerFault != nil {
+		perFault = e.bytesPerFault()
+	}
+	if perFault == 0 {
+		return math.MaxInt
+	}
+	for _, p := range x.Packs {
+		live += p.Live
+	}
+	perPage := min(live/int64(max(x.Count(index.Memory)+x.Count(index.Disk), 1)), pageSize)
+	return int(int64(pages) * perPage / perFault)
 }
 
 // isMostlyNear reports whether this machine has three quarters of the bytes in some packs. It goes by a sample of them.

@@ -5418,7 +5418,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05queue\x18\x04 \x01(\x01R\x05queue\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x01R\x05lease\x12\x18\n" +
 	"\arestore\x18\x06 \x01(\x01R\arestore\x12\x14\n" +
-	"\x05actor\x18\a \x01(\x01R\x05actor2\xde\b\n" +
+	"\x05actor\x18\a \x01(\x01R\x05actor2\x8b\t\n" +
 	"\x04Node\x123\n" +
 	"\x05serve\x12\x14.torpor.peer.Attempt\x1a\x12.torpor.peer.Event0\x01\x12/\n" +
 	"\x04drop\x12\x11.torpor.peer.Drop\x1a\x14.torpor.peer.Nothing\x127\n" +
@@ -5435,7 +5435,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06report\x12\x13.torpor.peer.Sample\x1a\x13.torpor.peer.Report\x124\n" +
 	"\boverview\x12\x11.torpor.peer.Flag\x1a\x15.torpor.peer.Overview\x12=\n" +
 	"\bshortage\x12\x1a.torpor.peer.ShortageQuery\x1a\x15.torpor.peer.Shortage\x125\n" +
-	"\x05wakes\x12\x10.torpor.peer.UID\x1a\x1a.torpor.peer.WakeTimesList\x12.\n" +
+	"\x05wakes\x12\x10.torpor.peer.UID\x1a\x1a.torpor.peer.WakeTimesList\x12+\n" +
+	"\x04warm\x12\x10.torpor.peer.UID\x1a\x11.torpor.peer.Flag\x12.\n" +
 	"\x06steady\x12\x11.torpor.peer.Flag\x1a\x11.torpor.peer.Flag\x122\n" +
 	"\aprepare\x12\x14.torpor.peer.Prepare\x1a\x11.torpor.peer.Flag\x125\n" +
 	"\vnote_router\x12\x13.torpor.peer.Member\x1a\x11.torpor.peer.Flag\x125\n" +
@@ -5607,34 +5608,36 @@ var file_peer_proto_depIdxs = []int32{
 	29, // 74: torpor.peer.Node.overview:input_type -> torpor.peer.Flag
 	63, // 75: torpor.peer.Node.shortage:input_type -> torpor.peer.ShortageQuery
 	66, // 76: torpor.peer.Node.wakes:input_type -> torpor.peer.UID
-	29, // 77: torpor.peer.Node.steady:input_type -> torpor.peer.Flag
-	45, // 78: torpor.peer.Node.prepare:input_type -> torpor.peer.Prepare
-	61, // 79: torpor.peer.Node.note_router:input_type -> torpor.peer.Member
-	29, // 80: torpor.peer.Node.routers:input_type -> torpor.peer.Flag
-	29, // 81: torpor.peer.Node.tunnel:input_type -> torpor.peer.Flag
-	1,  // 82: torpor.peer.Node.serve:output_type -> torpor.peer.Event
-	28, // 83: torpor.peer.Node.drop:output_type -> torpor.peer.Nothing
-	28, // 84: torpor.peer.Node.prefetch:output_type -> torpor.peer.Nothing
-	28, // 85: torpor.peer.Node.drain:output_type -> torpor.peer.Nothing
-	2,  // 86: torpor.peer.Node.load:output_type -> torpor.peer.Load
-	33, // 87: torpor.peer.Node.permits:output_type -> torpor.peer.Permits
-	36, // 88: torpor.peer.Node.output:output_type -> torpor.peer.ChunkList
-	40, // 89: torpor.peer.Node.held:output_type -> torpor.peer.ProgressList
-	29, // 90: torpor.peer.Node.reach:output_type -> torpor.peer.Flag
-	29, // 91: torpor.peer.Node.relay:output_type -> torpor.peer.Flag
-	47, // 92: torpor.peer.Node.holding:output_type -> torpor.peer.Holding
-	29, // 93: torpor.peer.Node.note_holding:output_type -> torpor.peer.Flag
-	50, // 94: torpor.peer.Node.report:output_type -> torpor.peer.Report
-	57, // 95: torpor.peer.Node.overview:output_type -> torpor.peer.Overview
-	64, // 96: torpor.peer.Node.shortage:output_type -> torpor.peer.Shortage
-	67, // 97: torpor.peer.Node.wakes:output_type -> torpor.peer.WakeTimesList
-	29, // 98: torpor.peer.Node.steady:output_type -> torpor.peer.Flag
-	29, // 99: torpor.peer.Node.prepare:output_type -> torpor.peer.Flag
-	29, // 100: torpor.peer.Node.note_router:output_type -> torpor.peer.Flag
-	62, // 101: torpor.peer.Node.routers:output_type -> torpor.peer.MemberList
-	28, // 102: torpor.peer.Node.tunnel:output_type -> torpor.peer.Nothing
-	82, // [82:103] is the sub-list for method output_type
-	61, // [61:82] is the sub-list for method input_type
+	66, // 77: torpor.peer.Node.warm:input_type -> torpor.peer.UID
+	29, // 78: torpor.peer.Node.steady:input_type -> torpor.peer.Flag
+	45, // 79: torpor.peer.Node.prepare:input_type -> torpor.peer.Prepare
+	61, // 80: torpor.peer.Node.note_router:input_type -> torpor.peer.Member
+	29, // 81: torpor.peer.Node.routers:input_type -> torpor.peer.Flag
+	29, // 82: torpor.peer.Node.tunnel:input_type -> torpor.peer.Flag
+	1,  // 83: torpor.peer.Node.serve:output_type -> torpor.peer.Event
+	28, // 84: torpor.peer.Node.drop:output_type -> torpor.peer.Nothing
+	28, // 85: torpor.peer.Node.prefetch:output_type -> torpor.peer.Nothing
+	28, // 86: torpor.peer.Node.drain:output_type -> torpor.peer.Nothing
+	2,  // 87: torpor.peer.Node.load:output_type -> torpor.peer.Load
+	33, // 88: torpor.peer.Node.permits:output_type -> torpor.peer.Permits
+	36, // 89: torpor.peer.Node.output:output_type -> torpor.peer.ChunkList
+	40, // 90: torpor.peer.Node.held:output_type -> torpor.peer.ProgressList
+	29, // 91: torpor.peer.Node.reach:output_type -> torpor.peer.Flag
+	29, // 92: torpor.peer.Node.relay:output_type -> torpor.peer.Flag
+	47, // 93: torpor.peer.Node.holding:output_type -> torpor.peer.Holding
+	29, // 94: torpor.peer.Node.note_holding:output_type -> torpor.peer.Flag
+	50, // 95: torpor.peer.Node.report:output_type -> torpor.peer.Report
+	57, // 96: torpor.peer.Node.overview:output_type -> torpor.peer.Overview
+	64, // 97: torpor.peer.Node.shortage:output_type -> torpor.peer.Shortage
+	67, // 98: torpor.peer.Node.wakes:output_type -> torpor.peer.WakeTimesList
+	29, // 99: torpor.peer.Node.warm:output_type -> torpor.peer.Flag
+	29, // 100: torpor.peer.Node.steady:output_type -> torpor.peer.Flag
+	29, // 101: torpor.peer.Node.prepare:output_type -> torpor.peer.Flag
+	29, // 102: torpor.peer.Node.note_router:output_type -> torpor.peer.Flag
+	62, // 103: torpor.peer.Node.routers:output_type -> torpor.peer.MemberList
+	28, // 104: torpor.peer.Node.tunnel:output_type -> torpor.peer.Nothing
+	83, // [83:105] is the sub-list for method output_type
+	61, // [61:83] is the sub-list for method input_type
 	61, // [61:61] is the sub-list for extension type_name
 	61, // [61:61] is the sub-list for extension extendee
 	0,  // [0:61] is the sub-list for field type_name

@@ -107,7 +107,7 @@ func (f *Filler) Grow(size int64) error {
 func (f *Filler) Fill(data []byte, off int64) error {
 	f.tables.RLock()
 	defer f.tables.RUnlock()
-	if !f.dropScheduled.Swap(true) {
+	if !f.dropScheduled.Load() && !f.dropScheduled.Swap(true) { // The Load spares the threads of a sweep a write to one word.
 		time.AfterFunc(dropAfter, f.dropPageTables)
 	}
 	for len(data) > 0 {
@@ -126,9 +126,13 @@ func (f *Filler) Fill(data []byte, off int64) error {
 func (f *Filler) dropPageTables() {
 	const minStep = 16 << 20
 	const maxSteps = 256 // The mapping may be up to 1 TiB, and nearly all holes.
+	// A step holds the process's memory map for reading. The kernel would let the next step pass one who waits to change the
+	// map, as every wake does, for 4 ms. So a step that has taken long is followed by a pause.
+	const longStep, pause = 500 * time.Microsecond, 100 * time.Microsecond
 	f.dropScheduled.Store(false)
 	for start, more := 0, true; more; {
 		f.tables.Lock()
+		began := time.Now()
 		step := max(minStep, len(f.mapping)/maxSteps&^(minStep-1))
 		end := min(start+step, len(f.mapping))
 		if start < end { // Otherwise the filler has been closed.
@@ -137,6 +141,9 @@ func (f *Filler) dropPageTables() {
 		more = end < len(f.mapping)
 		f.tables.Unlock()
 		start = end
+		if more && time.Since(began) > longStep {
+			time.Sleep(pause)
+		}
 	}
 }
 

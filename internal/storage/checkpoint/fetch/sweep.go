@@ -60,12 +60,12 @@ func (s Stretch) Bounds() (off, n int) {
 	return int(s.Runs[0].Offset), int(end - s.Runs[0].Offset)
 }
 
-// Sweep begins the stretches in order, and calls fn, concurrently, with each run whose frames have all been checked.
-// data is valid only during the call. Sweep returns the other runs. It fails only if fn does, or ctx ends.
-// fn should not wait for long, since other sweeps wait for it.
+// Sweep begins the stretches in order, and calls fn, concurrently, with runs whose frames have all been checked.
+// One call has up to RunPages pages, which are valid only until it ends. Sweep returns the other runs.
+// It fails only if fn does, or ctx ends. fn should not wait for long, since other sweeps wait for it.
 //
 // Preconditions: r.Sweeps accepts each stretch.
-func (r *Reader) Sweep(ctx context.Context, stretches []Stretch, fn func(first uint32, data []byte) error) (missed []Run, err error) {
+func (r *Reader) Sweep(ctx context.Context, stretches []Stretch, fn func([]actor.PageRun) error) (missed []Run, err error) {
 	var pages int64
 	for _, s := range stretches {
 		for _, run := range s.Runs {
@@ -74,7 +74,7 @@ func (r *Reader) Sweep(ctx context.Context, stretches []Stretch, fn func(first u
 	}
 	class := iopriority.Of(ctx)
 	due := dueTime(class, pages)
-	if pages >= largeSweep {
+	if pages >= LargeSweep {
 		var end func()
 		ctx, end = r.sweeps.large.begin(ctx, stretches)
 		defer end()
@@ -101,7 +101,7 @@ func (r *Reader) Sweep(ctx context.Context, stretches []Stretch, fn func(first u
 }
 
 // sweepStretch does Sweep's work for one stretch.
-func (r *Reader) sweepStretch(ctx context.Context, s Stretch, due time.Time, fn func(uint32, []byte) error) (missed []Run, err error) {
+func (r *Reader) sweepStretch(ctx context.Context, s Stretch, due time.Time, fn func([]actor.PageRun) error) (missed []Run, err error) {
 	buf := r.sweeps.take(ctx, due)
 	if buf == nil {
 		return s.Runs, nil
@@ -127,10 +127,18 @@ func (r *Reader) sweepStretch(ctx context.Context, s Stretch, due time.Time, fn 
 	scratch, free := scratchBuffers.Get()
 	defer free()
 	o := opener{Stretch: s, cipher: r.Key.Cipher(s.Pack, s.Salt), off: off, data: data, scratch: scratch}
-	for _, run := range s.Runs {
-		if pages := o.open(run); pages == nil {
-			missed = append(missed, run)
-		} else if err := fn(run.First, pages); err != nil {
+	var opened []actor.PageRun
+	for rest := s.Runs; len(rest) > 0; {
+		o.empty()
+		opened = opened[:0]
+		for ; len(rest) > 0 && o.hasRoomFor(rest[0]); rest = rest[1:] {
+			if pages := o.open(rest[0]); pages != nil {
+				opened = append(opened, actor.PageRun{First: rest[0].First, Data: pages})
+			} else {
+				missed = append(missed, rest[0])
+			}
+		}
+		if err := fn(opened); err != nil {
 			return nil, err
 		}
 	}
@@ -157,7 +165,7 @@ func (r *Reader) readStretch(ctx context.Context, id actor.PackID, off, n int, b
 	}
 }
 
-// A scratch buffer has room for a run of pages, and then for a frame that has been decoded.
+// A scratch buffer has room for runBytes of pages. The rest lets a frame be decoded at any of them.
 const runBytes = RunPages * actor.PageSize
 
 var scratchBuffers = buffer.NewPool(runBytes+pack.FrameSize+pack.DecodeSlack, 4)
@@ -169,27 +177,54 @@ type opener struct {
 	off     int // off is where in the pack data begins.
 	data    []byte
 	scratch []byte
+	used    int // used counts the bytes of scratch that open has filled.
 
 	// A frame is decrypted in place, and so only once. decoded has the pages of the frame at last, or is nil if that is damaged.
 	last    index.Place
 	decoded []byte
 }
 
-// open returns the pages of a run, or nil if one of its frames is damaged. They are valid until the next call.
+// empty frees all of scratch.
+func (o *opener) empty() {
+	o.used = 0
+	o.last = index.Place{}
+}
+
+// roomFor returns how much of scratch open takes for a run. A frame is decoded whole, for the first of its runs.
+func (o *opener) roomFor(run Run) int {
+	switch {
+	case run.Pages == 1:
+		return int(run.Count) * actor.PageSize
+	case run.Place == o.last:
+		return 0
+	}
+	return int(run.Pages) * actor.PageSize
+}
+
+func (o *opener) hasRoomFor(run Run) bool { return o.used+o.roomFor(run) <= runBytes }
+
+// open returns the pages of a run, or nil if one of its frames is damaged. They are valid until empty is called.
+//
+// Preconditions: o.hasRoomFor(run).
 func (o *opener) open(run Run) []byte {
 	size := int(run.Count) * actor.PageSize
+	room := o.scratch[o.used:]
+	o.used += o.roomFor(run)
 	if run.Pages > 1 {
-		frame := o.decode(run.Place)
-		if len(frame) != int(run.Pages)*actor.PageSize {
+		if run.Place != o.last {
+			o.last = run.Place
+			o.decoded = o.decode(room, run.Place)
+		}
+		if len(o.decoded) != int(run.Pages)*actor.PageSize {
 			return nil
 		}
-		return frame[int(run.Slot)*actor.PageSize:][:size]
+		return o.decoded[int(run.Slot)*actor.PageSize:][:size]
 	}
 	place := run.Place
 	for at := 0; at < size; at += actor.PageSize {
-		page := o.scratch[at:][:actor.PageSize]
+		page := room[at:][:actor.PageSize]
 		if ref, sealed := o.frameAt(place); !o.cipher.OpenRaw(page, ref, sealed) {
-			frame := o.decode(place)
+			frame := o.decode(page, place)
 			if len(frame) != actor.PageSize {
 				return nil
 			}
@@ -197,7 +232,7 @@ func (o *opener) open(run Run) []byte {
 		}
 		place.Offset += place.Length
 	}
-	return o.scratch[:size]
+	return room[:size]
 }
 
 func (o *opener) frameAt(place index.Place) (pack.Ref, []byte) {
@@ -205,15 +240,10 @@ func (o *opener) frameAt(place index.Place) (pack.Ref, []byte) {
 	return ref, o.data[int(ref.Offset)-o.off : ref.End()-o.off]
 }
 
-// decode returns the pages of a frame, or nil if it is damaged.
-func (o *opener) decode(place index.Place) []byte {
-	if place == o.last {
-		return o.decoded
-	}
-	o.last = place
-	o.decoded = nil
+// decode returns the pages of a frame, or nil if it is damaged. It may put them in all the capacity of room.
+func (o *opener) decode(room []byte, place index.Place) (pages []byte) {
 	if ref, sealed := o.frameAt(place); o.cipher.Open(ref, sealed) {
-		o.decoded, _ = pack.DecodeInto(o.scratch[runBytes:runBytes], ref.Body(sealed), pack.FrameSize) // Read will meet the error again.
+		pages, _ = pack.DecodeInto(room[:0], ref.Body(sealed), pack.FrameSize) // Read will meet the error again.
 	}
-	return o.decoded
+	return pages
 }

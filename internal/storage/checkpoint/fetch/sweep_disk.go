@@ -13,8 +13,8 @@ import (
 // Large sweeps therefore keep only as many in flight as the disk needs, and fewer while other guests have faults.
 // journal/sweeps.md has the measurements.
 const (
-	// A sweep of at least largeSweep pages is large.
-	largeSweep = 64 << 20 / actor.PageSize
+	// LargeSweep is the fewest pages of a large sweep.
+	LargeSweep = 64 << 20 / actor.PageSize
 	// Large sweeps have usualDepth reads in flight, or politeDepth for politeFor after the fault of a guest that has no such sweep.
 	usualDepth  = 14
 	politeDepth = 2

@@ -62,6 +62,13 @@ func (r *Reader) Sweeps(s Stretch) bool {
 	return source != nowhere && (source != farStore || r.LinkHasRoom != nil && r.LinkHasRoom())
 }
 
+// HasStretch reports whether a stretch is on this machine's disk. It does no I/O.
+func (r *Reader) HasStretch(s Stretch) bool {
+	off, n := s.Bounds()
+	source := r.sourceOf(s.Pack, off, n)
+	return source == localStore || source == diskCache
+}
+
 // readInto returns what seem to be n bytes at off in a pack, as a part of buf, or nil. It may outlast ctx if a disk hangs.
 func (r *Reader) readInto(ctx context.Context, id actor.PackID, off, n int, buf []byte) (data []byte) {
 	fromStore := func() (err error) {

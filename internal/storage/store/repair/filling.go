@@ -20,7 +20,7 @@ import (
 // looksPerSurvey is how many times in Config.Every that node looks while a server is filling, if looking takes no time.
 const looksPerSurvey = 10
 
-// Starts is the part of registry.Stores that remembers which starts of the servers have been made up for.
+// Starts is the part of storelist.Stores that remembers which starts of the servers have been made up for.
 type Starts interface {
 	FilledStarts(context.Context) (actor.StoreStarts, error)
 	PutFilledStarts(context.Context, actor.StoreStarts) error

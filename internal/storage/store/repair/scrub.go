@@ -20,7 +20,7 @@ import (
 // surveysPerBookmark is how many times Config.Every a scrubber works before it records its place. That is a minute as a rule.
 const surveysPerBookmark = 12
 
-// Bookmarks is the part of registry.Stores that remembers how far each server has been scrubbed.
+// Bookmarks is the part of storelist.Stores that remembers how far each server has been scrubbed.
 type Bookmarks interface {
 	ScrubPlace(ctx context.Context, server string) (actor.ScrubPlace, error)
 	PutScrubPlace(ctx context.Context, server string, place actor.ScrubPlace) error

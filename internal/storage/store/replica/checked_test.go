@@ -53,18 +53,28 @@ func TestAServerReadsOnlyTheRangesThatTheCallerChecks(t *testing.T) {
 	}
 }
 
-// BenchmarkFirstRead reads 64 KiB of a pack that its server has not served before, and that is not in the page cache.
-// That is what a fault does when its actor has left the machines that hold its packs.
+// BenchmarkFirstRead reads parts of a pack that its server has not served before, and that is not in the page cache.
+// That is what a fault or a prefetch does when its actor has left the machines that hold its packs.
 func BenchmarkFirstRead(b *testing.B) {
-	checks := map[string]func([]byte) error{
-		"the server checks": nil,
-		"the caller checks": func([]byte) error { return nil },
+	accept := func([]byte) error { return nil }
+	fault := []store.Range{{Off: 1 << 20, N: 64 << 10}}
+	var prefetch []store.Range
+	for i := range 24 {
+		prefetch = append(prefetch, store.Range{Off: (i + 1) * 160 << 10, N: 17 << 10})
 	}
 	c := NewCluster(b, 1)
 	server := c.Servers[0]
 	st := c.Store("")
-	for name, check := range checks {
-		b.Run(name, func(b *testing.B) {
+	for _, way := range []struct {
+		name   string
+		ranges []store.Range
+		check  func([]byte) error
+	}{
+		{"the server checks", fault, nil},
+		{"the caller checks", fault, accept},
+		{"many ranges", prefetch, accept},
+	} {
+		b.Run(way.name, func(b *testing.B) {
 			var read uint64
 			for b.Loop() {
 				b.StopTimer()
@@ -77,7 +87,7 @@ func BenchmarkFirstRead(b *testing.B) {
 				before := bytesRead(b, server)
 				b.StartTimer()
 
-				_, err = st.Read(b.Context(), id, 1<<20, 64<<10, check)
+				_, err = st.Gather(b.Context(), id, way.ranges, way.check)
 				Must(b, err)
 				read += bytesRead(b, server) - before
 			}
