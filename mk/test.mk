@@ -1,5 +1,5 @@
 # `make test` sets up, builds, lints and runs every test. It needs root.
-.PHONY: test test-affected test-queue test-unit test-tools test-known-bugs test-strict iproute2
+.PHONY: test test-affected test-queue test-unit test-tools test-known-bugs test-strict soak iproute2
 
 # A file in mk/ whose tests need a tool adds it with `test-tools: its-target`.
 test-tools:
@@ -29,6 +29,11 @@ test: test-queue
 # This runs the lint, and the tests that the changes since origin/main can reach, uncommitted ones too. SINCE names another base.
 test-affected: test-queue
 	@$(REPORT_SKIPS) $(QUEUE) -affected -since '$(SINCE)' $(TESTS)
+
+# This repeats tests on crowded cores with short stalls, to draw failures that come by chance. It takes TESTS too.
+SOAK ?= 10m
+soak: test-queue
+	@$(QUEUE) -soak $(SOAK) $(TESTS)
 
 # This also plays the long and the large scripts of test/knownissues, which `make test` skips.
 KNOWN_BUG_SCENARIOS := TestUnaidedScenarios/.* TestStarvedScenarios/.* TestScenarios/full-small-machine

@@ -3,6 +3,7 @@
 //	make test
 //	make test TESTS='-run Fork ./test ./internal/router'
 //	make test-affected
+//	make soak
 //
 // A job is a make target, a compilation, or a process that runs one long test or a few short ones. needs.txt says how
 // long each takes, and how many cores and how much RAM it uses. The longest job that is ready goes first, as soon as
@@ -39,6 +40,7 @@ var (
 	affected   = flag.Bool("affected", false, "run the lint, and the tests that the changes since a base reach most closely")
 	since      = flag.String("since", "", "the base `commit` of -affected (default origin/main, or else main, or else HEAD)")
 	budget     = flag.Float64("budget", defaultBudget, "the processor `seconds` that -affected may spend on tests")
+	soakFor    = flag.Duration("soak", 0, "repeat the tests on crowded cores for this `time`, and keep the failures' logs in "+soakDir)
 )
 
 func main() {
@@ -85,7 +87,7 @@ func runSuite(ctx context.Context, patterns []string) error {
 		}
 		packages = chosen.narrow(packages)
 	}
-	whole := len(patterns) == 0 && *runPattern == "" && !*affected
+	whole := len(patterns) == 0 && *runPattern == "" && !*affected && *soakFor == 0
 	jobs, err := planner{table: known, selected: selected, setUp: !*noSetUp, lint: whole || *affected, whole: whole}.plan(packages)
 	if err != nil {
 		return err
@@ -95,6 +97,9 @@ func runSuite(ctx context.Context, patterns []string) error {
 		return err
 	}
 	defer m.close()
+	if *soakFor > 0 {
+		return runSoak(ctx, m, jobs, *soakFor)
+	}
 
 	r := newReport(os.Stdout, jobs, began)
 	q := queue{capacity: m.capacity, shortages: new(loadMeter).shortages, finished: r.add}
