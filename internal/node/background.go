@@ -140,6 +140,15 @@ func (inc *incarnation) needsWakeTimer(v view) bool {
 	return v.Background.On && hasWork && !inc.hasWakeTimer
 }
 
+// putOffWakeTimer comes before the release for a client's pause. Whoever finds the actor released then finds the timer replaced,
+// so one that was due, or is being fired, does not undo the pause.
+func (a *localActor) putOffWakeTimer() error {
+	if !a.inc.rec.Background || a.pause == nil || a.pause.Move {
+		return nil
+	}
+	return a.node.cfg.Registry.SetWakeTimer(a.node.ctx, a.inc.activated, time.Now().Add(actor.WakeCheck))
+}
+
 // setWakeTimer follows a release. If it fails, the actor is woken up to actor.WakeCheck after its last checkpoint instead.
 func (a *localActor) setWakeTimer() {
 	n := a.node

@@ -66,6 +66,10 @@ func (a *localActor) prepareRelease(v view) (hold actor.Hold, ok bool) {
 			return hold, false
 		}
 	}
+	if err := a.putOffWakeTimer(); err != nil {
+		a.fail(err)
+		return hold, false
+	}
 	return hold, a.claimPause(v)
 }
 

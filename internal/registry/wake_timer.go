@@ -48,7 +48,7 @@ func (ht HolderTimers) KeepWakeTimer(ctx context.Context, rec actor.Record) erro
 	})
 }
 
-// SetWakeTimer sets an actor's wake timer, or removes it if at is zero. rec is the record that a release has left.
+// SetWakeTimer sets an actor's wake timer, or removes it if at is zero. rec is of the incarnation that is being released.
 // The error is ctx's, or actor.ErrFenced if the actor has been woken since.
 func (ht HolderTimers) SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error {
 	return ht.r.changeTimers(ctx, rec, sameIncarnation, func(set *timerSet) error {

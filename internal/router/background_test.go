@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -128,4 +129,33 @@ func TestAGuestThatOnlyPollsIsNotSavedUntilItWorks(t *testing.T) {
 	})
 	g.check(g.fence(w.ID))
 	g.want(g.do(0, durableCall(w.ID, "2", "/")), "1 work 2")
+}
+
+// Whoever fires the wake timer resumes a background actor that it finds released.
+func TestAPauseReplacesTheWakeTimerBeforeItsRelease(t *testing.T) {
+	t.Parallel()
+	var g *rig
+	atRelease := make(chan []actor.Timer, 1)
+	g = newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
+		cfg.Runtime = altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return ticking{in}, nil }}
+		cfg.Passed = func(step string) {
+			if rec, _, err := g.registry.Actors().Get(t.Context(), "a"); step == "commit" && err == nil && !rec.Held() {
+				timers, _ := g.registry.Timers().List(t.Context(), rec)
+				atRelease <- timers
+			}
+		}
+	})
+	w := &registry.Workspace{ID: "a", Template: "t", Background: true}
+	g.check(g.registry.Workspaces().Create(t.Context(), w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+	g.want(g.do(0, durableCall(w.ID, "1", "/")), "1")
+	g.want(g.do(0, call(w.ID, "2", "/")), "1 2")
+	began := time.Now()
+	g.check(g.registry.HolderTimers().SetWakeTimer(t.Context(), g.record(w.ID), began)) // E2B's connect does this.
+	g.want(g.do(0, pause(w.ID)), "")
+
+	timers := <-atRelease
+	i := slices.IndexFunc(timers, func(t actor.Timer) bool { return t.Do == actor.DoWake })
+	if i < 0 || timers[i].At.Before(began.Add(actor.WakeCheck)) {
+		t.Errorf("at the release of a pause that began at %v, the timers are %+v", began, timers)
+	}
 }

@@ -246,7 +246,7 @@ func (c Config) send(ctx context.Context, d registry.Due, t actor.Timer, onAnswe
 
 // requestOf returns a timer's call or pause.
 func requestOf(d registry.Due, t actor.Timer) *router.Request {
-	req := &router.Request{ID: d.ID, UID: d.UID, Kind: peer.Pause, Arrived: time.Now(), Wait: requestWait}
+	req := requestTo(d, peer.Pause)
 	req.StopsWakes = t.Do == actor.DoPause
 	if t.Do == actor.DoCall {
 		req.Kind = peer.Call

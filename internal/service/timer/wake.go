@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -26,7 +27,7 @@ const (
 
 // wake fires a wake timer, and sets when it is next due.
 func (c Config) wake(ctx context.Context, d registry.Due, t actor.Timer) error {
-	after, err := c.keepAwake(ctx, d)
+	after, err := c.keepAwake(ctx, d, t)
 	if err != nil {
 		after = rand.N(putOff)
 	}
@@ -37,14 +38,14 @@ func (c Config) wake(ctx context.Context, d registry.Due, t actor.Timer) error {
 }
 
 // keepAwake sees that a sandbox is awake if it is running, and asleep if it is paused. It returns when to look again.
-func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, error) {
+func (c Config) keepAwake(ctx context.Context, d registry.Due, t actor.Timer) (time.Duration, error) {
 	ws, rec, err := c.Registry.Workspaces().Get(ctx, d.ID)
 	if err != nil {
 		return 0, err
 	}
 	if ws.IsPaused() {
 		if rec.Held() || !rec.Hold.IsZero() {
-			err = c.ask(ctx, d, peer.Pause)
+			err = c.ask(ctx, requestTo(d, peer.Pause))
 		}
 		return untilResumed, err
 	}
@@ -58,15 +59,30 @@ func (c Config) keepAwake(ctx context.Context, d registry.Due) (time.Duration, e
 	case <-time.After(turnWait):
 		return rand.N(putOff), nil
 	}
-	if err := c.ask(ctx, d, peer.Resume); err != nil {
+	resume := requestTo(d, peer.Resume)
+	resume.BeforeWake = func(ctx context.Context) error { return c.checkNotReplaced(ctx, rec, t) }
+	if err := c.ask(ctx, resume); errors.Is(err, errReplaced) {
+		return 0, nil
+	} else if err != nil {
 		return 0, err
 	}
 	// A pause that came meanwhile may have found the actor still asleep.
 	ws, _, err = c.Registry.Workspaces().Get(ctx, d.ID)
 	if err == nil && ws.IsPaused() {
-		return untilResumed, c.ask(ctx, d, peer.Pause)
+		return untilResumed, c.ask(ctx, requestTo(d, peer.Pause))
 	}
 	return actor.WakeCheck, err
+}
+
+var errReplaced = actor.Errorf(actor.Conflict, "the wake timer has been replaced")
+
+// checkNotReplaced returns errReplaced if an actor no longer has a timer, as after a pause that has come since the timer's claim.
+func (c Config) checkNotReplaced(ctx context.Context, rec actor.Record, t actor.Timer) error {
+	timers, err := c.Registry.Timers().List(ctx, rec)
+	if err == nil && !slices.ContainsFunc(timers, func(other actor.Timer) bool { return other.Nonce == t.Nonce }) {
+		return errReplaced
+	}
+	return err
 }
 
 // putOffIfEarly postpones the timer of a pause, and reports true, if its timeout has yet to run out by either clock.
@@ -116,8 +132,11 @@ func (c Config) bringBack(ctx context.Context, rec actor.Record, away actor.Abse
 	return c.Router.BringBack(ctx, rec, away) == nil
 }
 
+func requestTo(d registry.Due, kind peer.Kind) *router.Request {
+	return &router.Request{ID: d.ID, UID: d.UID, Kind: kind, Arrived: time.Now(), Wait: requestWait}
+}
+
 // ask pauses or resumes an actor.
-func (c Config) ask(ctx context.Context, d registry.Due, kind peer.Kind) error {
-	req := &router.Request{ID: d.ID, UID: d.UID, Kind: kind, Arrived: time.Now(), Wait: requestWait}
+func (c Config) ask(ctx context.Context, req *router.Request) error {
 	return c.Router.Do(ctx, req, func(peer.Event) error { return nil })
 }

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/registrytest"
+	"github.com/torpor-dev/torpor/internal/router"
 )
 
 // bringer is a router that counts the calls of BringBack, and fails them.
@@ -83,4 +85,56 @@ func TestTheTimerOfAnActorThatGaveWayFiresUntilItIsNoLongerNeeded(t *testing.T) 
 	fire("after the wake", 2, 1)
 	apply(ownership.Commit(rec, ownership.Checkpoint{Busy: true}))
 	fire("after the next checkpoint", 2, 0)
+}
+
+// waker is a router of an actor that sleeps. It calls meanwhile before it reads the record, and counts the wakes.
+type waker struct {
+	Router
+	meanwhile func()
+	wakes     *int
+}
+
+func (w waker) Do(ctx context.Context, req *router.Request, _ func(peer.Event) error) error {
+	w.meanwhile()
+	if req.BeforeWake != nil {
+		if err := req.BeforeWake(ctx); err != nil {
+			return err
+		}
+	}
+	*w.wakes++
+	return nil
+}
+
+func TestAWakeTimerThatIsReplacedAfterItsClaimWakesNothing(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx := t.Context()
+	reg := registrytest.Start(t).Connect(t)
+	self := actor.Node{Holder: actor.Holder{Node: "a", Boot: 1}}
+	_, err := reg.Nodes().Join(ctx, self, time.Hour)
+	check(err)
+	uid, err := reg.Templates().Begin(ctx, "box", self.Holder)
+	check(err)
+	check(reg.Templates().Commit(ctx, actor.Template{Name: "box", UID: uid}, nil))
+	w := registry.Workspace{ID: "w", Template: "box", Background: true}
+	check(reg.Workspaces().Create(ctx, &w, func(actor.Template) (actor.Limits, error) { return actor.Limits{}, nil }))
+	_, rec, err := reg.Workspaces().Get(ctx, w.ID)
+	check(err)
+
+	later := time.Now().Add(time.Hour)
+	for want, meanwhile := range []func(){func() { check(reg.HolderTimers().SetWakeTimer(ctx, rec, later)) }, func() {}} {
+		check(reg.HolderTimers().SetWakeTimer(ctx, rec, time.Now().Add(-time.Minute)))
+		due, err := reg.Timers().Due(ctx, sharesOf("a", []string{"a"}), time.Now(), 1)
+		check(err)
+		wakes := 0
+		c := Config{Registry: reg, Router: waker{meanwhile: meanwhile, wakes: &wakes}, waking: make(chan struct{}, 1)}
+		check(c.fire(ctx, due[0]))
+		if wakes != want {
+			t.Errorf("the actor was woken %d times, want %d", wakes, want)
+		}
+	}
 }
