@@ -614,6 +614,53 @@ def story_mapped_file_is_copied_up():
         equal([m[:].decode() for m in maps.values()], list(maps))
 
 
+def story_symlinks_are_copied_up():
+    enter_user_namespace()
+    os.chdir("/tmp")
+    make_folders("lower", "lower/app", "upper", "work", "merged")
+    changes = {"chown": lambda name: os.lchown(name, 0, 0), "touch": lambda name: os.utime(name, follow_symlinks=False),
+               "rename": lambda name: os.rename(name, "renamed"), "link": lambda name: os.link(name, "linked", follow_symlinks=False)}
+    for name in *changes, "app/tool":
+        os.symlink("target", f"lower/{name}")
+    mount("overlay", "merged", "overlay", options="lowerdir=/tmp/lower,upperdir=/tmp/upper,workdir=/tmp/work,userxattr")
+    os.chdir("merged")
+    for name, change in changes.items():
+        change(name)
+    os.rename("app", "old")
+    yield
+    equal({os.readlink(name) for name in ("chown", "touch", "renamed", "link", "linked", "old/tool")}, {"target"})
+
+
+def story_stream_is_read_into_a_mapped_file():
+    data = blob("stream", 5000)
+    with open("/tmp/mapped", "w+b") as file:
+        file.truncate(1 << 20)
+        view = memoryview(mmap.mmap(file.fileno(), 0))
+    ours, theirs = socket.socketpair()
+    for at, parts in (0, [5000]), (20_000, [100_000]), (200_000, [1000, 3000, 50_000]):
+        theirs.sendall(data)
+        yield
+        starts = [at + sum(parts[:i]) for i in range(len(parts))]
+        equal(os.readv(ours.fileno(), [view[start:start + size] for start, size in zip(starts, parts)]), len(data))
+        equal(bytes(view[at:at + len(data)]), data)
+
+
+def story_corked_parts_are_sent():
+    """Each part is held back for 200 ms at most, and the last goes at the close."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        reader = socket.create_connection(server.getsockname(), timeout=PATIENCE)
+        writer, _ = server.accept()
+    writer.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    for part in b"one", b"two":
+        writer.send(part)
+        equal(receive(reader, len(part)), part)
+    writer.send(b"three")
+    writer.close()
+    yield
+    equal(receive(reader, 5), b"three")
+    equal(reader.recv(1), b"")
+
+
 def story_long_writes_to_a_terminal():
     """A blocking write to either side waits for its reader, and takes every byte."""
     data = blob("terminal", 400_000)
