@@ -129,6 +129,9 @@ type Pager struct {
 	lowered   atomic.Int64 // lowered counts the absent pages that the image has.
 	uncharged atomic.Int64 // uncharged is the bytes that the pager put in the file, and that lowerings have freed.
 
+	// wasted counts the bytes of zeros that were made on a guess, and then seen to be untouched.
+	wasted atomic.Int64
+
 	// These are the fields of Stats.
 	faults, faultTime, sweeps, zeroed       atomic.Int64
 	prefetched, faulted, written, discarded atomic.Int64

@@ -33,6 +33,9 @@ const (
 	maxWaiting = 32
 	// maxZeros is the most pages of zeros that one fault makes.
 	maxZeros = 16
+	// Pages that were made on a guess count against the guest's limit, touched or not. So the pager stops guessing
+	// once one part in wasteParts of that limit has stayed untouched. The sentry's own use varies by more.
+	wasteParts = 512
 	// The memory file is measured after each measureEvery bytes of zeros. Freed pages take a moment
 	// to leave it, so it may hold twice the guest's limit, and freeingSlack.
 	measureEvery = 4 << 20
@@ -188,11 +191,12 @@ func (p *Pager) resolve(s *addressSpace, at uint64) error {
 	if absent {
 		b.used |= bit
 	}
+	mayGuess := p.wasted.Load() < p.limit/wasteParts
 	p.mu.Unlock()
 	if absent {
 		return p.fault(span{page, page + 1}, m.span, 0)
 	}
-	return p.makeZeros(s.zerosFor(page, m.end))
+	return p.makeZeros(p.zerosFor(s, span{page, m.end}, mayGuess))
 }
 
 // makeZeros turns the holes at the start of s into zeros, up to the first page that is absent.
@@ -225,17 +229,29 @@ func (p *Pager) makeZeros(s span) (err error) {
 	return nil
 }
 
-// zerosFor returns the pages to make for a fault on a hole. If the fault is just after the last pages that were made,
-// it returns twice as many. The span ends at limit at the latest.
-func (s *addressSpace) zerosFor(page, limit uint32) span {
+// zerosFor returns the pages to make for a fault on a hole, which is at the start of rest. If that is just after
+// the last pages that were made, it may guess that twice as many will be used.
+func (p *Pager) zerosFor(s *addressSpace, rest span, mayGuess bool) span {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	last := s.zeros
+	p.wasted.Add(p.untouched(last))
 	count := uint32(1)
-	if page == s.zeros.end {
-		count = min(max(2*(s.zeros.end-s.zeros.start), 1), maxZeros)
+	if mayGuess && rest.start == last.end {
+		count = min(max(2*(last.end-last.start), 1), maxZeros)
 	}
-	s.zeros = span{page, min(page+count, limit)}
+	s.zeros = span{rest.start, min(rest.start+count, rest.end)}
 	return s.zeros
+}
+
+// untouched returns at least the bytes of a guess that the guest has not touched. Those still look like a hole.
+func (p *Pager) untouched(guess span) int64 {
+	start, end := int64(guess.start+1)*pageSize, int64(guess.end)*pageSize
+	if start >= end {
+		return 0
+	}
+	hole, _ := p.file.Seek(start, unix.SEEK_HOLE) // After an error that is 0, and so all of the guess counts.
+	return end - min(max(hole, start), end)
 }
 
 // setServing records whether the fault at an address is being served, and reports whether that is a change.
