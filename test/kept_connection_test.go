@@ -21,10 +21,10 @@ func newKeeper(t *testing.T, keeps bool) *keeper {
 }
 
 // post returns the port from which the guest got the request.
-func (k *keeper) post(path string) (port int) {
+func (k *keeper) post(path string, body ...byte) (port int) {
 	k.t.Helper()
 	var count int
-	_, err := fmt.Sscan(string(k.do(http.MethodPost, "/http"+path, []byte("body")).ok().Body), &port, &count)
+	_, err := fmt.Sscan(string(k.do(http.MethodPost, "/http"+path, body).ok().Body), &port, &count)
 	rig.Check(k.t, err)
 	k.count++
 	rig.Equal(k.t, "the guest's count of requests", count, k.count)
@@ -35,7 +35,7 @@ func (k *keeper) post(path string) (port int) {
 func (k *keeper) awaitSharing(path string) {
 	k.t.Helper()
 	poll.Eventually(k.t, func() error {
-		if k.post(path) != k.post("/") {
+		if k.post(path) != k.post("/", []byte("body")...) {
 			return fmt.Errorf("the connection of %s is not kept", path)
 		}
 		return nil
@@ -66,7 +66,16 @@ func TestARequestOnAKeptConnectionIsNotSentAgainAfterAHangUp(t *testing.T) {
 	t.Parallel()
 	k := newKeeper(t, true)
 	k.awaitSharing("/")
+	k.post("/")
 	k.call("/hang-up").refused(http.StatusBadGateway, "interrupted")
 	k.count++
+	k.post("/")
+}
+
+func TestABodyThatIsLeftUnreadBecomesNoRequest(t *testing.T) {
+	t.Parallel()
+	k := newKeeper(t, true)
+	k.awaitSharing("/")
+	k.post("/unread", []byte("POST / HTTP/1.1\r\nHost: guest\r\n\r\n")...)
 	k.post("/")
 }

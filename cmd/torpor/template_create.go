@@ -170,7 +170,7 @@ func specFlags(flags *pflag.FlagSet, spec *actor.Spec) {
 	flags.BoolVar(&spec.Privileged, "privileged", false, "let the guest run containers and mount file systems")
 	// actor.Spec says what --keep-connection gains, and why it is off.
 	flags.BoolVar(&spec.KeepConnection, "keep-connection", false,
-		"send a request on the last one's connection. The server must read each body")
+		"send a request on the last one's connection, if that one had no body")
 	flags.StringArrayVar(&spec.Env, "env", nil, "set a variable, as `KEY=VALUE`; may be repeated")
 	flags.StringVar(&spec.Workdir, "workdir", "", "`folder` in which COMMAND starts (default: the image's, or /)")
 	flags.StringArrayVar(&spec.AllowEgress, "allow-egress", nil,

@@ -41,10 +41,18 @@ func (o *connOwner) decide(keep bool) (kept bool) {
 	return *o.Load()
 }
 
-// asksToKeepConn reports whether the guest is asked to leave the connection open. A large body may be left unread, and is then cut short.
+// asksToKeepConn reports whether the guest is asked to leave the connection open.
+//
+// A server that leaves a body unread may take it for the next request, and nothing outside the guest can tell that it has.
+// Only the guest agent is known to skip such a body. A large one is cut short there.
 func (x *exchange) asksToKeepConn() bool {
-	allowed := x.port == agentPort || x.port == x.inc.spec.Port && x.inc.spec.KeepConnection
-	return allowed && x.Header.Get("Upgrade") == "" && len(x.Body) <= chunkSize
+	if x.Header.Get("Upgrade") != "" {
+		return false
+	}
+	if x.port == agentPort {
+		return len(x.Body) <= chunkSize
+	}
+	return x.port == x.inc.spec.Port && x.inc.spec.KeepConnection && len(x.Body) == 0 && x.Trailer == nil
 }
 
 // keepConn follows the end of a whole answer, and hands its connection to the incarnation if that can carry another request.

@@ -10,7 +10,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         global count
-        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.path != "/unread":
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
         count += 1
         body = b"%d %d" % (self.client_address[1], count)
         head = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body)
