@@ -42,4 +42,4 @@ With all of these, one more run gave the same counts for the first three cases, 
 
 ## What is left
 
-A router's first message to a node has nothing to be compared with, so it [now goes by the wall clock](order-and-stops-review.md). The simulator and the models have no clocks of routers, and do not have this rule.
+`mailbox.Transit` forgave real delays, and [round trips have replaced it](bugs/RCR-1.md). [Only reads are still delivered late](bugs/KJ-7.md). The simulator and the models have no clocks of routers, and do not have this rule.

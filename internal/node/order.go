@@ -13,8 +13,6 @@ import (
 
 // These values are judgements.
 const (
-	// maxRouters is how many starts of routers a node remembers the transit of.
-	maxRouters = 4096
 	// sharedFor is how long an actor counts as shared, after a request from another router.
 	sharedFor = time.Minute
 	// outageAfter is how long a request must have been held up for others to be expected, even if its actor is not shared.
@@ -47,17 +45,12 @@ func (o *order) note(req *queuedRequest) {
 }
 
 // arrivalOf returns when an attempt's request reached its router.
-func (n *Node) arrivalOf(attempt *peer.Attempt, now time.Time) time.Time {
+func arrivalOf(attempt *peer.Attempt, now time.Time) time.Time {
 	arrived := now.Add(-attempt.Age)
 	if attempt.Sent == 0 {
 		return arrived
 	}
-	n.transitMu.Lock()
-	defer n.transitMu.Unlock()
-	transit, _ := n.transits.Get(attempt.Router)
-	delay := transit.Delay(attempt.Sent, time.Unix(0, attempt.SentAt), now)
-	n.transits.Add(attempt.Router, transit)
-	return arrived.Add(-delay)
+	return arrived.Add(-attempt.Offset.Delay(attempt.Sent, peer.Clock(now), now.Sub(time.Unix(0, attempt.SentAt))))
 }
 
 // yieldsAfterDelay reports whether the first request, whose turn has come, waits for those that the same fault may have held up

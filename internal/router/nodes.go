@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
+	"github.com/torpor-dev/torpor/internal/policy/mailbox"
 	"github.com/torpor-dev/torpor/internal/policy/placement"
 )
 
@@ -49,10 +51,24 @@ type knownNode struct {
 	draining atomic.Bool
 	// otherVersion is set once the node has refused a call because it speaks another version of the protocol.
 	otherVersion atomic.Bool
+	// offset is nil until the node has told its clock.
+	offset atomic.Pointer[mailbox.Offset]
 
 	// nodeList.mu guards these fields.
 	leaseLostAt  time.Time // leaseLostAt is zero while the node has a lease.
 	suspectUntil time.Time // Until this time, other nodes are preferred for wakes.
+}
+
+func (n *knownNode) clockOffset() mailbox.Offset {
+	if offset := n.offset.Load(); offset != nil {
+		return *offset
+	}
+	return mailbox.Offset{}
+}
+
+// noteClock notes what the node's clock read, in its answer to an attempt. Of two calls at once, one may be lost, which does no harm.
+func (n *knownNode) noteClock(sent, clock time.Duration) {
+	n.offset.Store(new(n.clockOffset().With(sent, clock, peer.Clock(time.Now()))))
 }
 
 // set replaces the list of the nodes that have a lease.

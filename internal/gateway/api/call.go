@@ -164,9 +164,9 @@ func (s *server) call(w http.ResponseWriter, r *http.Request, id, target string,
 		req.CreatedUpTo = s.Revisions.CreatedUpTo(answer.seen)
 	}
 	req.BeforeWake = way.BeforeWake
-	req.MayBePassed = way.Entry != e2b.OtherAPI
 	req.Method = r.Method
 	req.Target = target
+	req.MayBePassed = way.Entry.MayBePassed(req.Request)
 	req.Header = r.Header.Clone()
 	req.Scrub(req.Header)
 	maps.Copy(req.Header, way.Added)

@@ -196,8 +196,11 @@ func (c *agentCall) send(ctx context.Context, req peer.Request, emit func(peer.E
 	req.Port = protocol.Port
 	routed := requestFor(ctx, c.ws, req)
 	begun := false
-	routed.ArrivalOrder = c.conn
-	routed.MayBePassed = true
+	if c.conn != nil { // The router may have stalled since the call's last byte came.
+		routed.ArrivalOrder = c.conn
+		routed.Arrived = c.conn.Arrival().Latest
+	}
+	routed.MayBePassed = Agent.MayBePassed(req)
 	if !c.evenIfPaused {
 		// Only a call's first request may end a pause. A pause ends every stream that began before it.
 		routed.BeforeWake = c.wakeCheck(c.ws.ID, c.conn != nil && !req.Resumable)
@@ -227,6 +230,15 @@ func answerWasLost(ctx context.Context, err error) bool {
 func wasRefused(err error) bool {
 	code := actor.CodeOf(err)
 	return code == actor.NotDelivered || code == actor.Overloaded
+}
+
+// MayBePassed is router.Request.MayBePassed for a request that has come by an entry.
+// Neither E2B's SDK nor a browser sends a refused request again, so one that only reads is delivered late instead.
+func (e Entry) MayBePassed(req peer.Request) bool {
+	target, _, _ := strings.Cut(req.Target, "?")
+	reads := slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions}, req.Method) ||
+		e == Agent && slices.Contains([]string{"List", "Stat", "ListDir", "Connect"}, path.Base(target))
+	return reads && e != OtherAPI
 }
 
 // mayRunTwice reports whether a call does no harm if it is sent again with a new id.

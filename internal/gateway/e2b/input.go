@@ -76,6 +76,9 @@ func (c *agentCall) sendInput(ctx context.Context, req peer.Request) error {
 			_ = json.Unmarshal(a.Body, refusal) // If this fails, the status is all that is known.
 			err = shorten(refusal)
 		}
+		if actor.WasPassed(err) { // Only a stream's first message can be, so none has run.
+			return err
+		}
 		if !wasRefused(err) && (err == nil || a.Status != http.StatusTooManyRequests) {
 			return err
 		}

@@ -123,6 +123,7 @@ type Event struct {
 	CommitRevision int64                  `protobuf:"varint,6,opt,name=commit_revision,json=commitRevision" json:"commit_revision,omitempty"`
 	Pace           int64                  `protobuf:"varint,7,opt,name=pace" json:"pace,omitempty"`
 	Obstacle       string                 `protobuf:"bytes,8,opt,name=obstacle" json:"obstacle,omitempty"`
+	Clock          int64                  `protobuf:"varint,9,opt,name=clock" json:"clock,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -211,6 +212,13 @@ func (x *Event) GetObstacle() string {
 		return x.Obstacle
 	}
 	return ""
+}
+
+func (x *Event) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
 }
 
 type Load struct {
@@ -674,6 +682,7 @@ type Attempt struct {
 	Move          bool                   `protobuf:"varint,21,opt,name=move" json:"move,omitempty"`
 	Trace         *TraceParent           `protobuf:"bytes,22,opt,name=trace" json:"trace,omitempty"`
 	Request       *Request               `protobuf:"bytes,23,opt,name=request" json:"request,omitempty"`
+	Offset        *Offset                `protobuf:"bytes,24,opt,name=offset" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +878,73 @@ func (x *Attempt) GetRequest() *Request {
 	return nil
 }
 
+func (x *Attempt) GetOffset() *Offset {
+	if x != nil {
+		return x.Offset
+	}
+	return nil
+}
+
+type Offset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Least         int64                  `protobuf:"varint,1,opt,name=least" json:"least,omitempty"`
+	Most          int64                  `protobuf:"varint,2,opt,name=most" json:"most,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offset) Reset() {
+	*x = Offset{}
+	mi := &file_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offset) ProtoMessage() {}
+
+func (x *Offset) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offset.ProtoReflect.Descriptor instead.
+func (*Offset) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Offset) GetLeast() int64 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
+func (x *Offset) GetMost() int64 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+func (x *Offset) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
@@ -881,7 +957,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +969,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +982,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetId() string {
@@ -947,7 +1023,7 @@ type TraceParent struct {
 
 func (x *TraceParent) Reset() {
 	*x = TraceParent{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1035,7 @@ func (x *TraceParent) String() string {
 func (*TraceParent) ProtoMessage() {}
 
 func (x *TraceParent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1048,7 @@ func (x *TraceParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceParent.ProtoReflect.Descriptor instead.
 func (*TraceParent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TraceParent) GetSpan() string {
@@ -1016,7 +1092,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1104,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1117,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Request) GetKey() string {
@@ -1187,7 +1263,7 @@ type Series struct {
 
 func (x *Series) Reset() {
 	*x = Series{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1275,7 @@ func (x *Series) String() string {
 func (*Series) ProtoMessage() {}
 
 func (x *Series) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1288,7 @@ func (x *Series) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Series.ProtoReflect.Descriptor instead.
 func (*Series) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Series) GetCaller() string {
@@ -1246,7 +1322,7 @@ type ForkTargets struct {
 
 func (x *ForkTargets) Reset() {
 	*x = ForkTargets{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1334,7 @@ func (x *ForkTargets) String() string {
 func (*ForkTargets) ProtoMessage() {}
 
 func (x *ForkTargets) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1347,7 @@ func (x *ForkTargets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkTargets.ProtoReflect.Descriptor instead.
 func (*ForkTargets) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForkTargets) GetForks() []string {
@@ -1352,7 +1428,7 @@ type Reboot struct {
 
 func (x *Reboot) Reset() {
 	*x = Reboot{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1440,7 @@ func (x *Reboot) String() string {
 func (*Reboot) ProtoMessage() {}
 
 func (x *Reboot) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1453,7 @@ func (x *Reboot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reboot.ProtoReflect.Descriptor instead.
 func (*Reboot) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reboot) GetKey() uint64 {
@@ -1443,7 +1519,7 @@ type Onto struct {
 
 func (x *Onto) Reset() {
 	*x = Onto{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1531,7 @@ func (x *Onto) String() string {
 func (*Onto) ProtoMessage() {}
 
 func (x *Onto) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1544,7 @@ func (x *Onto) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Onto.ProtoReflect.Descriptor instead.
 func (*Onto) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Onto) GetTemplate() string {
@@ -1527,7 +1603,7 @@ type LimitChange struct {
 
 func (x *LimitChange) Reset() {
 	*x = LimitChange{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1615,7 @@ func (x *LimitChange) String() string {
 func (*LimitChange) ProtoMessage() {}
 
 func (x *LimitChange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1628,7 @@ func (x *LimitChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitChange.ProtoReflect.Descriptor instead.
 func (*LimitChange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LimitChange) GetTo() *Limits {
@@ -1607,7 +1683,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1695,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1708,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Expiry) GetAt() []byte {
@@ -1662,7 +1738,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1750,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1763,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rewind) GetEpoch() uint64 {
@@ -1748,7 +1824,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1836,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1849,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Timer) GetName() string {
@@ -1898,7 +1974,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1986,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1999,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Limits) GetMemory() int64 {
@@ -2002,7 +2078,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2090,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2103,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ceiling) GetMemory() int64 {
@@ -2077,7 +2153,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2165,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2178,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Root) GetPack() *PackID {
@@ -2144,7 +2220,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2232,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2245,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Absence) GetSince() []byte {
@@ -2207,7 +2283,7 @@ type EgressHeader struct {
 
 func (x *EgressHeader) Reset() {
 	*x = EgressHeader{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2295,7 @@ func (x *EgressHeader) String() string {
 func (*EgressHeader) ProtoMessage() {}
 
 func (x *EgressHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2308,7 @@ func (x *EgressHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EgressHeader.ProtoReflect.Descriptor instead.
 func (*EgressHeader) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EgressHeader) GetHost() string {
@@ -2289,7 +2365,7 @@ type PackID struct {
 
 func (x *PackID) Reset() {
 	*x = PackID{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2377,7 @@ func (x *PackID) String() string {
 func (*PackID) ProtoMessage() {}
 
 func (x *PackID) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2390,7 @@ func (x *PackID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackID.ProtoReflect.Descriptor instead.
 func (*PackID) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PackID) GetOwner() []byte {
@@ -2357,7 +2433,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2445,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2458,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Drop) GetUid() []byte {
@@ -2421,7 +2497,7 @@ type Nothing struct {
 
 func (x *Nothing) Reset() {
 	*x = Nothing{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2509,7 @@ func (x *Nothing) String() string {
 func (*Nothing) ProtoMessage() {}
 
 func (x *Nothing) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2522,7 @@ func (x *Nothing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nothing.ProtoReflect.Descriptor instead.
 func (*Nothing) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 type Flag struct {
@@ -2458,7 +2534,7 @@ type Flag struct {
 
 func (x *Flag) Reset() {
 	*x = Flag{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2546,7 @@ func (x *Flag) String() string {
 func (*Flag) ProtoMessage() {}
 
 func (x *Flag) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2559,7 @@ func (x *Flag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flag.ProtoReflect.Descriptor instead.
 func (*Flag) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Flag) GetValue() bool {
@@ -2503,7 +2579,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2591,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2604,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Prefetch) GetRecord() *Record {
@@ -2555,7 +2631,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2643,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2656,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Drain) GetUndo() bool {
@@ -2607,7 +2683,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2695,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2708,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Claims) GetNode() string {
@@ -2658,7 +2734,7 @@ type Permits struct {
 
 func (x *Permits) Reset() {
 	*x = Permits{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2746,7 @@ func (x *Permits) String() string {
 func (*Permits) ProtoMessage() {}
 
 func (x *Permits) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2759,7 @@ func (x *Permits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permits.ProtoReflect.Descriptor instead.
 func (*Permits) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Permits) GetValue() map[string]int64 {
@@ -2706,7 +2782,7 @@ type WorkerClaim struct {
 
 func (x *WorkerClaim) Reset() {
 	*x = WorkerClaim{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2794,7 @@ func (x *WorkerClaim) String() string {
 func (*WorkerClaim) ProtoMessage() {}
 
 func (x *WorkerClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2807,7 @@ func (x *WorkerClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerClaim.ProtoReflect.Descriptor instead.
 func (*WorkerClaim) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WorkerClaim) GetTenant() string {
@@ -2780,7 +2856,7 @@ type OutputRange struct {
 
 func (x *OutputRange) Reset() {
 	*x = OutputRange{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2868,7 @@ func (x *OutputRange) String() string {
 func (*OutputRange) ProtoMessage() {}
 
 func (x *OutputRange) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2881,7 @@ func (x *OutputRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
 func (*OutputRange) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OutputRange) GetUid() []byte {
@@ -2838,7 +2914,7 @@ type ChunkList struct {
 
 func (x *ChunkList) Reset() {
 	*x = ChunkList{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2926,7 @@ func (x *ChunkList) String() string {
 func (*ChunkList) ProtoMessage() {}
 
 func (x *ChunkList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2939,7 @@ func (x *ChunkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkList.ProtoReflect.Descriptor instead.
 func (*ChunkList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChunkList) GetValue() []*Chunk {
@@ -2883,7 +2959,7 @@ type GuestlogPosition struct {
 
 func (x *GuestlogPosition) Reset() {
 	*x = GuestlogPosition{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2971,7 @@ func (x *GuestlogPosition) String() string {
 func (*GuestlogPosition) ProtoMessage() {}
 
 func (x *GuestlogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +2984,7 @@ func (x *GuestlogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestlogPosition.ProtoReflect.Descriptor instead.
 func (*GuestlogPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GuestlogPosition) GetFence() uint64 {
@@ -2935,7 +3011,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3023,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3036,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Chunk) GetPosition() *GuestlogPosition {
@@ -2988,7 +3064,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3076,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3089,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Held) GetHolder() *Holder {
@@ -3046,7 +3122,7 @@ type ProgressList struct {
 
 func (x *ProgressList) Reset() {
 	*x = ProgressList{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3134,7 @@ func (x *ProgressList) String() string {
 func (*ProgressList) ProtoMessage() {}
 
 func (x *ProgressList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3147,7 @@ func (x *ProgressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressList.ProtoReflect.Descriptor instead.
 func (*ProgressList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ProgressList) GetValue() []*Progress {
@@ -3091,7 +3167,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3179,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3192,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Holder) GetNode() string {
@@ -3144,7 +3220,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3232,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3245,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Progress) GetFence() uint64 {
@@ -3203,7 +3279,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3291,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3304,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Reach) GetRegistry() bool {
@@ -3255,7 +3331,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3343,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3356,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Relay) GetHolder() *Holder {
@@ -3308,7 +3384,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3396,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3409,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Prepare) GetTemplate() string {
@@ -3366,7 +3442,7 @@ type ID struct {
 
 func (x *ID) Reset() {
 	*x = ID{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3454,7 @@ func (x *ID) String() string {
 func (*ID) ProtoMessage() {}
 
 func (x *ID) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3467,7 @@ func (x *ID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ID.ProtoReflect.Descriptor instead.
 func (*ID) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ID) GetValue() string {
@@ -3415,7 +3491,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3503,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3516,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Holding) GetId() string {
@@ -3494,7 +3570,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3582,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3595,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Sample) GetValue() uint32 {
@@ -3538,7 +3614,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3626,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3639,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Histogram) GetValue() map[uint32]int64 {
@@ -3590,7 +3666,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3678,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3691,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Report) GetNodeOverview() *NodeOverview {
@@ -3699,7 +3775,7 @@ type NodeOverview struct {
 
 func (x *NodeOverview) Reset() {
 	*x = NodeOverview{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3787,7 @@ func (x *NodeOverview) String() string {
 func (*NodeOverview) ProtoMessage() {}
 
 func (x *NodeOverview) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3800,7 @@ func (x *NodeOverview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeOverview.ProtoReflect.Descriptor instead.
 func (*NodeOverview) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeOverview) GetName() string {
@@ -3809,7 +3885,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +3897,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +3910,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Mailbox) GetId() string {
@@ -3877,7 +3953,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3965,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3978,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Refusals) GetCode() string {
@@ -3945,7 +4021,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4033,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4046,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Rollback) GetId() string {
@@ -4012,7 +4088,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4100,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4113,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Copy) GetUid() []byte {
@@ -4071,7 +4147,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4159,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4172,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Worker) GetId() string {
@@ -4131,7 +4207,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4219,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4232,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Overview) GetAge() int64 {
@@ -4245,7 +4321,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4333,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4346,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Census) GetRegistered() int64 {
@@ -4341,7 +4417,7 @@ type Wakes struct {
 
 func (x *Wakes) Reset() {
 	*x = Wakes{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4429,7 @@ func (x *Wakes) String() string {
 func (*Wakes) ProtoMessage() {}
 
 func (x *Wakes) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4442,7 @@ func (x *Wakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wakes.ProtoReflect.Descriptor instead.
 func (*Wakes) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Wakes) GetFrom() string {
@@ -4409,7 +4485,7 @@ type Queues struct {
 
 func (x *Queues) Reset() {
 	*x = Queues{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4497,7 @@ func (x *Queues) String() string {
 func (*Queues) ProtoMessage() {}
 
 func (x *Queues) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4510,7 @@ func (x *Queues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Queues.ProtoReflect.Descriptor instead.
 func (*Queues) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Queues) GetHeld() int64 {
@@ -4481,7 +4557,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4569,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4582,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Member) GetRole() string {
@@ -4574,7 +4650,7 @@ type MemberList struct {
 
 func (x *MemberList) Reset() {
 	*x = MemberList{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4662,7 @@ func (x *MemberList) String() string {
 func (*MemberList) ProtoMessage() {}
 
 func (x *MemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4675,7 @@ func (x *MemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
 func (*MemberList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MemberList) GetValue() []*Member {
@@ -4623,7 +4699,7 @@ type ShortageQuery struct {
 
 func (x *ShortageQuery) Reset() {
 	*x = ShortageQuery{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4635,7 +4711,7 @@ func (x *ShortageQuery) String() string {
 func (*ShortageQuery) ProtoMessage() {}
 
 func (x *ShortageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4648,7 +4724,7 @@ func (x *ShortageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortageQuery.ProtoReflect.Descriptor instead.
 func (*ShortageQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShortageQuery) GetVolumes() []int64 {
@@ -4704,7 +4780,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4792,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4805,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Shortage) GetShort() []*ShortVolume {
@@ -4764,7 +4840,7 @@ type ShortVolume struct {
 
 func (x *ShortVolume) Reset() {
 	*x = ShortVolume{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4776,7 +4852,7 @@ func (x *ShortVolume) String() string {
 func (*ShortVolume) ProtoMessage() {}
 
 func (x *ShortVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4789,7 +4865,7 @@ func (x *ShortVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortVolume.ProtoReflect.Descriptor instead.
 func (*ShortVolume) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShortVolume) GetVolume() int64 {
@@ -4822,7 +4898,7 @@ type UID struct {
 
 func (x *UID) Reset() {
 	*x = UID{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4910,7 @@ func (x *UID) String() string {
 func (*UID) ProtoMessage() {}
 
 func (x *UID) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +4923,7 @@ func (x *UID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UID.ProtoReflect.Descriptor instead.
 func (*UID) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *UID) GetValue() []byte {
@@ -4866,7 +4942,7 @@ type WakeTimesList struct {
 
 func (x *WakeTimesList) Reset() {
 	*x = WakeTimesList{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4878,7 +4954,7 @@ func (x *WakeTimesList) String() string {
 func (*WakeTimesList) ProtoMessage() {}
 
 func (x *WakeTimesList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4891,7 +4967,7 @@ func (x *WakeTimesList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTimesList.ProtoReflect.Descriptor instead.
 func (*WakeTimesList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *WakeTimesList) GetValue() []*WakeTimes {
@@ -4916,7 +4992,7 @@ type WakeTimes struct {
 
 func (x *WakeTimes) Reset() {
 	*x = WakeTimes{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4928,7 +5004,7 @@ func (x *WakeTimes) String() string {
 func (*WakeTimes) ProtoMessage() {}
 
 func (x *WakeTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4941,7 +5017,7 @@ func (x *WakeTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeTimes.ProtoReflect.Descriptor instead.
 func (*WakeTimes) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *WakeTimes) GetAt() []byte {
@@ -5007,7 +5083,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x12.torpor.peer.ErrorR\x05error\x128\n" +
 	"\vturned_back\x18\x06 \x01(\v2\x17.torpor.peer.TurnedBackR\n" +
 	"turnedBack\x12\x18\n" +
-	"\afailure\x18\a \x01(\tR\afailure\"\xfe\x01\n" +
+	"\afailure\x18\a \x01(\tR\afailure\"\x94\x02\n" +
 	"\x05Event\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\x03R\x06status\x12+\n" +
@@ -5016,7 +5092,8 @@ const file_peer_proto_rawDesc = "" +
 	"\atrailer\x18\x05 \x01(\v2\x13.torpor.peer.HeaderR\atrailer\x12'\n" +
 	"\x0fcommit_revision\x18\x06 \x01(\x03R\x0ecommitRevision\x12\x12\n" +
 	"\x04pace\x18\a \x01(\x03R\x04pace\x12\x1a\n" +
-	"\bobstacle\x18\b \x01(\tR\bobstacle\"\x9e\x01\n" +
+	"\bobstacle\x18\b \x01(\tR\bobstacle\x12\x14\n" +
+	"\x05clock\x18\t \x01(\x03R\x05clock\"\x9e\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\aworkers\x18\x01 \x01(\x03R\aworkers\x12\x18\n" +
 	"\arunning\x18\x02 \x03(\fR\arunning\x12\x18\n" +
@@ -5051,7 +5128,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05Place\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\x04R\x06router\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x18\n" +
-	"\aearlier\x18\x03 \x01(\x03R\aearlier\"\xa2\x05\n" +
+	"\aearlier\x18\x03 \x01(\x03R\aearlier\"\xcf\x05\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.torpor.peer.RecordR\x06record\x12\x1e\n" +
@@ -5080,7 +5157,12 @@ const file_peer_proto_rawDesc = "" +
 	"\adormant\x18\x14 \x01(\bR\adormant\x12\x12\n" +
 	"\x04move\x18\x15 \x01(\bR\x04move\x12.\n" +
 	"\x05trace\x18\x16 \x01(\v2\x18.torpor.peer.TraceParentR\x05trace\x12.\n" +
-	"\arequest\x18\x17 \x01(\v2\x14.torpor.peer.RequestR\arequest\"f\n" +
+	"\arequest\x18\x17 \x01(\v2\x14.torpor.peer.RequestR\arequest\x12+\n" +
+	"\x06offset\x18\x18 \x01(\v2\x13.torpor.peer.OffsetR\x06offset\"B\n" +
+	"\x06Offset\x12\x14\n" +
+	"\x05least\x18\x01 \x01(\x03R\x05least\x12\x12\n" +
+	"\x04most\x18\x02 \x01(\x03R\x04most\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"f\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x18\n" +
@@ -5455,7 +5537,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_peer_proto_goTypes = []any{
 	(*Frame)(nil),            // 0: torpor.peer.Frame
 	(*Event)(nil),            // 1: torpor.peer.Event
@@ -5467,68 +5549,69 @@ var file_peer_proto_goTypes = []any{
 	(*Position)(nil),         // 7: torpor.peer.Position
 	(*Place)(nil),            // 8: torpor.peer.Place
 	(*Attempt)(nil),          // 9: torpor.peer.Attempt
-	(*Record)(nil),           // 10: torpor.peer.Record
-	(*TraceParent)(nil),      // 11: torpor.peer.TraceParent
-	(*Request)(nil),          // 12: torpor.peer.Request
-	(*Series)(nil),           // 13: torpor.peer.Series
-	(*ForkTargets)(nil),      // 14: torpor.peer.ForkTargets
-	(*Reboot)(nil),           // 15: torpor.peer.Reboot
-	(*Onto)(nil),             // 16: torpor.peer.Onto
-	(*LimitChange)(nil),      // 17: torpor.peer.LimitChange
-	(*Expiry)(nil),           // 18: torpor.peer.Expiry
-	(*Rewind)(nil),           // 19: torpor.peer.Rewind
-	(*Timer)(nil),            // 20: torpor.peer.Timer
-	(*Limits)(nil),           // 21: torpor.peer.Limits
-	(*Ceiling)(nil),          // 22: torpor.peer.Ceiling
-	(*Root)(nil),             // 23: torpor.peer.Root
-	(*Absence)(nil),          // 24: torpor.peer.Absence
-	(*EgressHeader)(nil),     // 25: torpor.peer.EgressHeader
-	(*PackID)(nil),           // 26: torpor.peer.PackID
-	(*Drop)(nil),             // 27: torpor.peer.Drop
-	(*Nothing)(nil),          // 28: torpor.peer.Nothing
-	(*Flag)(nil),             // 29: torpor.peer.Flag
-	(*Prefetch)(nil),         // 30: torpor.peer.Prefetch
-	(*Drain)(nil),            // 31: torpor.peer.Drain
-	(*Claims)(nil),           // 32: torpor.peer.Claims
-	(*Permits)(nil),          // 33: torpor.peer.Permits
-	(*WorkerClaim)(nil),      // 34: torpor.peer.WorkerClaim
-	(*OutputRange)(nil),      // 35: torpor.peer.OutputRange
-	(*ChunkList)(nil),        // 36: torpor.peer.ChunkList
-	(*GuestlogPosition)(nil), // 37: torpor.peer.GuestlogPosition
-	(*Chunk)(nil),            // 38: torpor.peer.Chunk
-	(*Held)(nil),             // 39: torpor.peer.Held
-	(*ProgressList)(nil),     // 40: torpor.peer.ProgressList
-	(*Holder)(nil),           // 41: torpor.peer.Holder
-	(*Progress)(nil),         // 42: torpor.peer.Progress
-	(*Reach)(nil),            // 43: torpor.peer.Reach
-	(*Relay)(nil),            // 44: torpor.peer.Relay
-	(*Prepare)(nil),          // 45: torpor.peer.Prepare
-	(*ID)(nil),               // 46: torpor.peer.ID
-	(*Holding)(nil),          // 47: torpor.peer.Holding
-	(*Sample)(nil),           // 48: torpor.peer.Sample
-	(*Histogram)(nil),        // 49: torpor.peer.Histogram
-	(*Report)(nil),           // 50: torpor.peer.Report
-	(*NodeOverview)(nil),     // 51: torpor.peer.NodeOverview
-	(*Mailbox)(nil),          // 52: torpor.peer.Mailbox
-	(*Refusals)(nil),         // 53: torpor.peer.Refusals
-	(*Rollback)(nil),         // 54: torpor.peer.Rollback
-	(*Copy)(nil),             // 55: torpor.peer.Copy
-	(*Worker)(nil),           // 56: torpor.peer.Worker
-	(*Overview)(nil),         // 57: torpor.peer.Overview
-	(*Census)(nil),           // 58: torpor.peer.Census
-	(*Wakes)(nil),            // 59: torpor.peer.Wakes
-	(*Queues)(nil),           // 60: torpor.peer.Queues
-	(*Member)(nil),           // 61: torpor.peer.Member
-	(*MemberList)(nil),       // 62: torpor.peer.MemberList
-	(*ShortageQuery)(nil),    // 63: torpor.peer.ShortageQuery
-	(*Shortage)(nil),         // 64: torpor.peer.Shortage
-	(*ShortVolume)(nil),      // 65: torpor.peer.ShortVolume
-	(*UID)(nil),              // 66: torpor.peer.UID
-	(*WakeTimesList)(nil),    // 67: torpor.peer.WakeTimesList
-	(*WakeTimes)(nil),        // 68: torpor.peer.WakeTimes
-	nil,                      // 69: torpor.peer.Header.ValueEntry
-	nil,                      // 70: torpor.peer.Permits.ValueEntry
-	nil,                      // 71: torpor.peer.Histogram.ValueEntry
+	(*Offset)(nil),           // 10: torpor.peer.Offset
+	(*Record)(nil),           // 11: torpor.peer.Record
+	(*TraceParent)(nil),      // 12: torpor.peer.TraceParent
+	(*Request)(nil),          // 13: torpor.peer.Request
+	(*Series)(nil),           // 14: torpor.peer.Series
+	(*ForkTargets)(nil),      // 15: torpor.peer.ForkTargets
+	(*Reboot)(nil),           // 16: torpor.peer.Reboot
+	(*Onto)(nil),             // 17: torpor.peer.Onto
+	(*LimitChange)(nil),      // 18: torpor.peer.LimitChange
+	(*Expiry)(nil),           // 19: torpor.peer.Expiry
+	(*Rewind)(nil),           // 20: torpor.peer.Rewind
+	(*Timer)(nil),            // 21: torpor.peer.Timer
+	(*Limits)(nil),           // 22: torpor.peer.Limits
+	(*Ceiling)(nil),          // 23: torpor.peer.Ceiling
+	(*Root)(nil),             // 24: torpor.peer.Root
+	(*Absence)(nil),          // 25: torpor.peer.Absence
+	(*EgressHeader)(nil),     // 26: torpor.peer.EgressHeader
+	(*PackID)(nil),           // 27: torpor.peer.PackID
+	(*Drop)(nil),             // 28: torpor.peer.Drop
+	(*Nothing)(nil),          // 29: torpor.peer.Nothing
+	(*Flag)(nil),             // 30: torpor.peer.Flag
+	(*Prefetch)(nil),         // 31: torpor.peer.Prefetch
+	(*Drain)(nil),            // 32: torpor.peer.Drain
+	(*Claims)(nil),           // 33: torpor.peer.Claims
+	(*Permits)(nil),          // 34: torpor.peer.Permits
+	(*WorkerClaim)(nil),      // 35: torpor.peer.WorkerClaim
+	(*OutputRange)(nil),      // 36: torpor.peer.OutputRange
+	(*ChunkList)(nil),        // 37: torpor.peer.ChunkList
+	(*GuestlogPosition)(nil), // 38: torpor.peer.GuestlogPosition
+	(*Chunk)(nil),            // 39: torpor.peer.Chunk
+	(*Held)(nil),             // 40: torpor.peer.Held
+	(*ProgressList)(nil),     // 41: torpor.peer.ProgressList
+	(*Holder)(nil),           // 42: torpor.peer.Holder
+	(*Progress)(nil),         // 43: torpor.peer.Progress
+	(*Reach)(nil),            // 44: torpor.peer.Reach
+	(*Relay)(nil),            // 45: torpor.peer.Relay
+	(*Prepare)(nil),          // 46: torpor.peer.Prepare
+	(*ID)(nil),               // 47: torpor.peer.ID
+	(*Holding)(nil),          // 48: torpor.peer.Holding
+	(*Sample)(nil),           // 49: torpor.peer.Sample
+	(*Histogram)(nil),        // 50: torpor.peer.Histogram
+	(*Report)(nil),           // 51: torpor.peer.Report
+	(*NodeOverview)(nil),     // 52: torpor.peer.NodeOverview
+	(*Mailbox)(nil),          // 53: torpor.peer.Mailbox
+	(*Refusals)(nil),         // 54: torpor.peer.Refusals
+	(*Rollback)(nil),         // 55: torpor.peer.Rollback
+	(*Copy)(nil),             // 56: torpor.peer.Copy
+	(*Worker)(nil),           // 57: torpor.peer.Worker
+	(*Overview)(nil),         // 58: torpor.peer.Overview
+	(*Census)(nil),           // 59: torpor.peer.Census
+	(*Wakes)(nil),            // 60: torpor.peer.Wakes
+	(*Queues)(nil),           // 61: torpor.peer.Queues
+	(*Member)(nil),           // 62: torpor.peer.Member
+	(*MemberList)(nil),       // 63: torpor.peer.MemberList
+	(*ShortageQuery)(nil),    // 64: torpor.peer.ShortageQuery
+	(*Shortage)(nil),         // 65: torpor.peer.Shortage
+	(*ShortVolume)(nil),      // 66: torpor.peer.ShortVolume
+	(*UID)(nil),              // 67: torpor.peer.UID
+	(*WakeTimesList)(nil),    // 68: torpor.peer.WakeTimesList
+	(*WakeTimes)(nil),        // 69: torpor.peer.WakeTimes
+	nil,                      // 70: torpor.peer.Header.ValueEntry
+	nil,                      // 71: torpor.peer.Permits.ValueEntry
+	nil,                      // 72: torpor.peer.Histogram.ValueEntry
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: torpor.peer.Frame.event:type_name -> torpor.peer.Event
@@ -5539,108 +5622,109 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 5: torpor.peer.Event.trailer:type_name -> torpor.peer.Header
 	7,  // 6: torpor.peer.Error.asleep_at:type_name -> torpor.peer.Position
 	8,  // 7: torpor.peer.TurnedBack.ahead:type_name -> torpor.peer.Place
-	69, // 8: torpor.peer.Header.value:type_name -> torpor.peer.Header.ValueEntry
-	10, // 9: torpor.peer.Attempt.record:type_name -> torpor.peer.Record
+	70, // 8: torpor.peer.Header.value:type_name -> torpor.peer.Header.ValueEntry
+	11, // 9: torpor.peer.Attempt.record:type_name -> torpor.peer.Record
 	8,  // 10: torpor.peer.Attempt.ahead:type_name -> torpor.peer.Place
-	11, // 11: torpor.peer.Attempt.trace:type_name -> torpor.peer.TraceParent
-	12, // 12: torpor.peer.Attempt.request:type_name -> torpor.peer.Request
-	6,  // 13: torpor.peer.Request.header:type_name -> torpor.peer.Header
-	6,  // 14: torpor.peer.Request.trailer:type_name -> torpor.peer.Header
-	13, // 15: torpor.peer.Request.series:type_name -> torpor.peer.Series
-	14, // 16: torpor.peer.Request.fork_targets:type_name -> torpor.peer.ForkTargets
-	15, // 17: torpor.peer.Request.reboot:type_name -> torpor.peer.Reboot
-	17, // 18: torpor.peer.Request.limits:type_name -> torpor.peer.LimitChange
-	17, // 19: torpor.peer.ForkTargets.limits:type_name -> torpor.peer.LimitChange
-	18, // 20: torpor.peer.ForkTargets.expiry:type_name -> torpor.peer.Expiry
-	19, // 21: torpor.peer.Reboot.rewind:type_name -> torpor.peer.Rewind
-	20, // 22: torpor.peer.Reboot.timers:type_name -> torpor.peer.Timer
-	16, // 23: torpor.peer.Reboot.onto:type_name -> torpor.peer.Onto
-	21, // 24: torpor.peer.LimitChange.to:type_name -> torpor.peer.Limits
-	21, // 25: torpor.peer.LimitChange.template:type_name -> torpor.peer.Limits
-	22, // 26: torpor.peer.LimitChange.ceiling:type_name -> torpor.peer.Ceiling
-	23, // 27: torpor.peer.Rewind.root:type_name -> torpor.peer.Root
-	24, // 28: torpor.peer.Timer.away:type_name -> torpor.peer.Absence
-	25, // 29: torpor.peer.Limits.egress_headers:type_name -> torpor.peer.EgressHeader
-	26, // 30: torpor.peer.Root.pack:type_name -> torpor.peer.PackID
-	10, // 31: torpor.peer.Prefetch.record:type_name -> torpor.peer.Record
-	34, // 32: torpor.peer.Claims.claims:type_name -> torpor.peer.WorkerClaim
-	70, // 33: torpor.peer.Permits.value:type_name -> torpor.peer.Permits.ValueEntry
-	37, // 34: torpor.peer.OutputRange.from:type_name -> torpor.peer.GuestlogPosition
-	38, // 35: torpor.peer.ChunkList.value:type_name -> torpor.peer.Chunk
-	37, // 36: torpor.peer.Chunk.position:type_name -> torpor.peer.GuestlogPosition
-	41, // 37: torpor.peer.Held.holder:type_name -> torpor.peer.Holder
-	42, // 38: torpor.peer.ProgressList.value:type_name -> torpor.peer.Progress
-	41, // 39: torpor.peer.Relay.holder:type_name -> torpor.peer.Holder
-	41, // 40: torpor.peer.Holding.holder:type_name -> torpor.peer.Holder
-	71, // 41: torpor.peer.Histogram.value:type_name -> torpor.peer.Histogram.ValueEntry
-	51, // 42: torpor.peer.Report.node_overview:type_name -> torpor.peer.NodeOverview
-	52, // 43: torpor.peer.Report.longest:type_name -> torpor.peer.Mailbox
-	49, // 44: torpor.peer.Report.wakes:type_name -> torpor.peer.Histogram
-	53, // 45: torpor.peer.Report.refusals:type_name -> torpor.peer.Refusals
-	54, // 46: torpor.peer.Report.rollbacks:type_name -> torpor.peer.Rollback
-	55, // 47: torpor.peer.Report.copies:type_name -> torpor.peer.Copy
-	56, // 48: torpor.peer.NodeOverview.running:type_name -> torpor.peer.Worker
-	58, // 49: torpor.peer.Overview.actors:type_name -> torpor.peer.Census
-	59, // 50: torpor.peer.Overview.wakes:type_name -> torpor.peer.Wakes
-	60, // 51: torpor.peer.Overview.queues:type_name -> torpor.peer.Queues
-	51, // 52: torpor.peer.Overview.nodes:type_name -> torpor.peer.NodeOverview
-	61, // 53: torpor.peer.Overview.problems:type_name -> torpor.peer.Member
-	53, // 54: torpor.peer.Overview.refusals:type_name -> torpor.peer.Refusals
-	54, // 55: torpor.peer.Overview.rollbacks:type_name -> torpor.peer.Rollback
-	52, // 56: torpor.peer.Queues.longest:type_name -> torpor.peer.Mailbox
-	61, // 57: torpor.peer.MemberList.value:type_name -> torpor.peer.Member
-	65, // 58: torpor.peer.Shortage.short:type_name -> torpor.peer.ShortVolume
-	68, // 59: torpor.peer.WakeTimesList.value:type_name -> torpor.peer.WakeTimes
-	5,  // 60: torpor.peer.Header.ValueEntry.value:type_name -> torpor.peer.Texts
-	9,  // 61: torpor.peer.Node.serve:input_type -> torpor.peer.Attempt
-	27, // 62: torpor.peer.Node.drop:input_type -> torpor.peer.Drop
-	30, // 63: torpor.peer.Node.prefetch:input_type -> torpor.peer.Prefetch
-	31, // 64: torpor.peer.Node.drain:input_type -> torpor.peer.Drain
-	29, // 65: torpor.peer.Node.load:input_type -> torpor.peer.Flag
-	32, // 66: torpor.peer.Node.permits:input_type -> torpor.peer.Claims
-	35, // 67: torpor.peer.Node.output:input_type -> torpor.peer.OutputRange
-	39, // 68: torpor.peer.Node.held:input_type -> torpor.peer.Held
-	43, // 69: torpor.peer.Node.reach:input_type -> torpor.peer.Reach
-	44, // 70: torpor.peer.Node.relay:input_type -> torpor.peer.Relay
-	46, // 71: torpor.peer.Node.holding:input_type -> torpor.peer.ID
-	47, // 72: torpor.peer.Node.note_holding:input_type -> torpor.peer.Holding
-	48, // 73: torpor.peer.Node.report:input_type -> torpor.peer.Sample
-	29, // 74: torpor.peer.Node.overview:input_type -> torpor.peer.Flag
-	63, // 75: torpor.peer.Node.shortage:input_type -> torpor.peer.ShortageQuery
-	66, // 76: torpor.peer.Node.wakes:input_type -> torpor.peer.UID
-	66, // 77: torpor.peer.Node.warm:input_type -> torpor.peer.UID
-	29, // 78: torpor.peer.Node.steady:input_type -> torpor.peer.Flag
-	45, // 79: torpor.peer.Node.prepare:input_type -> torpor.peer.Prepare
-	61, // 80: torpor.peer.Node.note_router:input_type -> torpor.peer.Member
-	29, // 81: torpor.peer.Node.routers:input_type -> torpor.peer.Flag
-	29, // 82: torpor.peer.Node.tunnel:input_type -> torpor.peer.Flag
-	1,  // 83: torpor.peer.Node.serve:output_type -> torpor.peer.Event
-	28, // 84: torpor.peer.Node.drop:output_type -> torpor.peer.Nothing
-	28, // 85: torpor.peer.Node.prefetch:output_type -> torpor.peer.Nothing
-	28, // 86: torpor.peer.Node.drain:output_type -> torpor.peer.Nothing
-	2,  // 87: torpor.peer.Node.load:output_type -> torpor.peer.Load
-	33, // 88: torpor.peer.Node.permits:output_type -> torpor.peer.Permits
-	36, // 89: torpor.peer.Node.output:output_type -> torpor.peer.ChunkList
-	40, // 90: torpor.peer.Node.held:output_type -> torpor.peer.ProgressList
-	29, // 91: torpor.peer.Node.reach:output_type -> torpor.peer.Flag
-	29, // 92: torpor.peer.Node.relay:output_type -> torpor.peer.Flag
-	47, // 93: torpor.peer.Node.holding:output_type -> torpor.peer.Holding
-	29, // 94: torpor.peer.Node.note_holding:output_type -> torpor.peer.Flag
-	50, // 95: torpor.peer.Node.report:output_type -> torpor.peer.Report
-	57, // 96: torpor.peer.Node.overview:output_type -> torpor.peer.Overview
-	64, // 97: torpor.peer.Node.shortage:output_type -> torpor.peer.Shortage
-	67, // 98: torpor.peer.Node.wakes:output_type -> torpor.peer.WakeTimesList
-	29, // 99: torpor.peer.Node.warm:output_type -> torpor.peer.Flag
-	29, // 100: torpor.peer.Node.steady:output_type -> torpor.peer.Flag
-	29, // 101: torpor.peer.Node.prepare:output_type -> torpor.peer.Flag
-	29, // 102: torpor.peer.Node.note_router:output_type -> torpor.peer.Flag
-	62, // 103: torpor.peer.Node.routers:output_type -> torpor.peer.MemberList
-	28, // 104: torpor.peer.Node.tunnel:output_type -> torpor.peer.Nothing
-	83, // [83:105] is the sub-list for method output_type
-	61, // [61:83] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	12, // 11: torpor.peer.Attempt.trace:type_name -> torpor.peer.TraceParent
+	13, // 12: torpor.peer.Attempt.request:type_name -> torpor.peer.Request
+	10, // 13: torpor.peer.Attempt.offset:type_name -> torpor.peer.Offset
+	6,  // 14: torpor.peer.Request.header:type_name -> torpor.peer.Header
+	6,  // 15: torpor.peer.Request.trailer:type_name -> torpor.peer.Header
+	14, // 16: torpor.peer.Request.series:type_name -> torpor.peer.Series
+	15, // 17: torpor.peer.Request.fork_targets:type_name -> torpor.peer.ForkTargets
+	16, // 18: torpor.peer.Request.reboot:type_name -> torpor.peer.Reboot
+	18, // 19: torpor.peer.Request.limits:type_name -> torpor.peer.LimitChange
+	18, // 20: torpor.peer.ForkTargets.limits:type_name -> torpor.peer.LimitChange
+	19, // 21: torpor.peer.ForkTargets.expiry:type_name -> torpor.peer.Expiry
+	20, // 22: torpor.peer.Reboot.rewind:type_name -> torpor.peer.Rewind
+	21, // 23: torpor.peer.Reboot.timers:type_name -> torpor.peer.Timer
+	17, // 24: torpor.peer.Reboot.onto:type_name -> torpor.peer.Onto
+	22, // 25: torpor.peer.LimitChange.to:type_name -> torpor.peer.Limits
+	22, // 26: torpor.peer.LimitChange.template:type_name -> torpor.peer.Limits
+	23, // 27: torpor.peer.LimitChange.ceiling:type_name -> torpor.peer.Ceiling
+	24, // 28: torpor.peer.Rewind.root:type_name -> torpor.peer.Root
+	25, // 29: torpor.peer.Timer.away:type_name -> torpor.peer.Absence
+	26, // 30: torpor.peer.Limits.egress_headers:type_name -> torpor.peer.EgressHeader
+	27, // 31: torpor.peer.Root.pack:type_name -> torpor.peer.PackID
+	11, // 32: torpor.peer.Prefetch.record:type_name -> torpor.peer.Record
+	35, // 33: torpor.peer.Claims.claims:type_name -> torpor.peer.WorkerClaim
+	71, // 34: torpor.peer.Permits.value:type_name -> torpor.peer.Permits.ValueEntry
+	38, // 35: torpor.peer.OutputRange.from:type_name -> torpor.peer.GuestlogPosition
+	39, // 36: torpor.peer.ChunkList.value:type_name -> torpor.peer.Chunk
+	38, // 37: torpor.peer.Chunk.position:type_name -> torpor.peer.GuestlogPosition
+	42, // 38: torpor.peer.Held.holder:type_name -> torpor.peer.Holder
+	43, // 39: torpor.peer.ProgressList.value:type_name -> torpor.peer.Progress
+	42, // 40: torpor.peer.Relay.holder:type_name -> torpor.peer.Holder
+	42, // 41: torpor.peer.Holding.holder:type_name -> torpor.peer.Holder
+	72, // 42: torpor.peer.Histogram.value:type_name -> torpor.peer.Histogram.ValueEntry
+	52, // 43: torpor.peer.Report.node_overview:type_name -> torpor.peer.NodeOverview
+	53, // 44: torpor.peer.Report.longest:type_name -> torpor.peer.Mailbox
+	50, // 45: torpor.peer.Report.wakes:type_name -> torpor.peer.Histogram
+	54, // 46: torpor.peer.Report.refusals:type_name -> torpor.peer.Refusals
+	55, // 47: torpor.peer.Report.rollbacks:type_name -> torpor.peer.Rollback
+	56, // 48: torpor.peer.Report.copies:type_name -> torpor.peer.Copy
+	57, // 49: torpor.peer.NodeOverview.running:type_name -> torpor.peer.Worker
+	59, // 50: torpor.peer.Overview.actors:type_name -> torpor.peer.Census
+	60, // 51: torpor.peer.Overview.wakes:type_name -> torpor.peer.Wakes
+	61, // 52: torpor.peer.Overview.queues:type_name -> torpor.peer.Queues
+	52, // 53: torpor.peer.Overview.nodes:type_name -> torpor.peer.NodeOverview
+	62, // 54: torpor.peer.Overview.problems:type_name -> torpor.peer.Member
+	54, // 55: torpor.peer.Overview.refusals:type_name -> torpor.peer.Refusals
+	55, // 56: torpor.peer.Overview.rollbacks:type_name -> torpor.peer.Rollback
+	53, // 57: torpor.peer.Queues.longest:type_name -> torpor.peer.Mailbox
+	62, // 58: torpor.peer.MemberList.value:type_name -> torpor.peer.Member
+	66, // 59: torpor.peer.Shortage.short:type_name -> torpor.peer.ShortVolume
+	69, // 60: torpor.peer.WakeTimesList.value:type_name -> torpor.peer.WakeTimes
+	5,  // 61: torpor.peer.Header.ValueEntry.value:type_name -> torpor.peer.Texts
+	9,  // 62: torpor.peer.Node.serve:input_type -> torpor.peer.Attempt
+	28, // 63: torpor.peer.Node.drop:input_type -> torpor.peer.Drop
+	31, // 64: torpor.peer.Node.prefetch:input_type -> torpor.peer.Prefetch
+	32, // 65: torpor.peer.Node.drain:input_type -> torpor.peer.Drain
+	30, // 66: torpor.peer.Node.load:input_type -> torpor.peer.Flag
+	33, // 67: torpor.peer.Node.permits:input_type -> torpor.peer.Claims
+	36, // 68: torpor.peer.Node.output:input_type -> torpor.peer.OutputRange
+	40, // 69: torpor.peer.Node.held:input_type -> torpor.peer.Held
+	44, // 70: torpor.peer.Node.reach:input_type -> torpor.peer.Reach
+	45, // 71: torpor.peer.Node.relay:input_type -> torpor.peer.Relay
+	47, // 72: torpor.peer.Node.holding:input_type -> torpor.peer.ID
+	48, // 73: torpor.peer.Node.note_holding:input_type -> torpor.peer.Holding
+	49, // 74: torpor.peer.Node.report:input_type -> torpor.peer.Sample
+	30, // 75: torpor.peer.Node.overview:input_type -> torpor.peer.Flag
+	64, // 76: torpor.peer.Node.shortage:input_type -> torpor.peer.ShortageQuery
+	67, // 77: torpor.peer.Node.wakes:input_type -> torpor.peer.UID
+	67, // 78: torpor.peer.Node.warm:input_type -> torpor.peer.UID
+	30, // 79: torpor.peer.Node.steady:input_type -> torpor.peer.Flag
+	46, // 80: torpor.peer.Node.prepare:input_type -> torpor.peer.Prepare
+	62, // 81: torpor.peer.Node.note_router:input_type -> torpor.peer.Member
+	30, // 82: torpor.peer.Node.routers:input_type -> torpor.peer.Flag
+	30, // 83: torpor.peer.Node.tunnel:input_type -> torpor.peer.Flag
+	1,  // 84: torpor.peer.Node.serve:output_type -> torpor.peer.Event
+	29, // 85: torpor.peer.Node.drop:output_type -> torpor.peer.Nothing
+	29, // 86: torpor.peer.Node.prefetch:output_type -> torpor.peer.Nothing
+	29, // 87: torpor.peer.Node.drain:output_type -> torpor.peer.Nothing
+	2,  // 88: torpor.peer.Node.load:output_type -> torpor.peer.Load
+	34, // 89: torpor.peer.Node.permits:output_type -> torpor.peer.Permits
+	37, // 90: torpor.peer.Node.output:output_type -> torpor.peer.ChunkList
+	41, // 91: torpor.peer.Node.held:output_type -> torpor.peer.ProgressList
+	30, // 92: torpor.peer.Node.reach:output_type -> torpor.peer.Flag
+	30, // 93: torpor.peer.Node.relay:output_type -> torpor.peer.Flag
+	48, // 94: torpor.peer.Node.holding:output_type -> torpor.peer.Holding
+	30, // 95: torpor.peer.Node.note_holding:output_type -> torpor.peer.Flag
+	51, // 96: torpor.peer.Node.report:output_type -> torpor.peer.Report
+	58, // 97: torpor.peer.Node.overview:output_type -> torpor.peer.Overview
+	65, // 98: torpor.peer.Node.shortage:output_type -> torpor.peer.Shortage
+	68, // 99: torpor.peer.Node.wakes:output_type -> torpor.peer.WakeTimesList
+	30, // 100: torpor.peer.Node.warm:output_type -> torpor.peer.Flag
+	30, // 101: torpor.peer.Node.steady:output_type -> torpor.peer.Flag
+	30, // 102: torpor.peer.Node.prepare:output_type -> torpor.peer.Flag
+	30, // 103: torpor.peer.Node.note_router:output_type -> torpor.peer.Flag
+	63, // 104: torpor.peer.Node.routers:output_type -> torpor.peer.MemberList
+	29, // 105: torpor.peer.Node.tunnel:output_type -> torpor.peer.Nothing
+	84, // [84:106] is the sub-list for method output_type
+	62, // [62:84] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5654,7 +5738,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
