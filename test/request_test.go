@@ -285,7 +285,6 @@ func TestUnconfirmed(t *testing.T) {
 	a.routers = slices.DeleteFunc(a.routers, func(c *client.Client) bool { return c.URL == stalled.Router })
 
 	rig.Check(t, stalled.Signal(syscall.SIGSTOP))
-	time.Sleep(settle)
 	doubt, err := a.try(t.Context(), http.MethodPost, "/http/once", nil, "Torpor-Wait: 2s", "Idempotency-Key: k")
 	rig.Check(t, errors.Join(err, stalled.Signal(syscall.SIGCONT)))
 	doubt.refused(http.StatusGatewayTimeout, "unconfirmed")

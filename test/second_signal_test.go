@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,8 +17,14 @@ func TestUpNamesAGuestThatHangsAndSavesItAtASecondSignal(t *testing.T) {
 	r := ownCluster(t, localcluster.Options{Nodes: 1, Workers: 1, Args: withMemory("1GiB")})
 	a := r.actor(t, probe)
 	a.call("/boot").ok()
-	a.send("/http/slow?sleep=3000")
-	time.Sleep(time.Second)
+	a.send("/http/slow?say=delivered&sleep=3000")
+	poll.Eventually(t, func() error {
+		output, err := r.torpor(t, "actor", "logs", a.id)
+		if err == nil && !strings.Contains(output, "delivered") {
+			return errors.New("the request has not reached the guest")
+		}
+		return err
+	})
 	up := r.Info().PID
 	rig.Check(t, syscall.Kill(up, syscall.SIGINT))
 	for ctx := rig.Context(t, time.Minute); ; time.Sleep(100 * time.Millisecond) {

@@ -3,7 +3,6 @@ package rig
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,8 +12,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 )
@@ -83,20 +80,10 @@ func Start(t testing.TB, options localcluster.Options) *Cluster {
 	return c
 }
 
-// Freeze sends SIGSTOP to a process, and returns once all its threads have stopped. Until then it may still answer.
+// Freeze sends SIGSTOP to a process.
 func (c *Cluster) Freeze(t testing.TB, name string) {
 	t.Helper()
 	Check(t, c.Signal(name, syscall.SIGSTOP))
-	p, _ := c.Info().Process(name)
-	Poller{Every: 10 * time.Millisecond, Limit: Patience}.Eventually(t, func() error {
-		threads, err := procfs.AllThreads(p.PID)
-		for _, thread := range threads {
-			if stat, err := thread.Stat(); err == nil && stat.State != "T" {
-				return errors.New("a thread still runs")
-			}
-		}
-		return err
-	})
 }
 
 // shared lists the clusters that Main must stop.

@@ -107,6 +107,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
                 unanswered -= 1  # the runtime will give this call up, so later ones do not overlap it
             print("the call is stuck", flush=True)
             threading.Event().wait()
+        if self.arg("say"):
+            print(self.arg("say"), flush=True)
         time.sleep(float(self.arg("sleep", 0)))
         if self.arg("until"):
             await_note(self.arg("until"))

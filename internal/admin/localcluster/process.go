@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
@@ -101,6 +103,7 @@ func (p Process) runs(program string) bool {
 func (p Process) Alive() bool { return p.livePID() != 0 }
 
 // Signal signals p, and never another process that has got its pid. The error is os.ErrProcessDone if p does not run.
+// After SIGSTOP it waits until p has stopped, since until then p may still answer.
 func (p Process) Signal(sig os.Signal) error {
 	pid := p.livePID()
 	if pid == 0 {
@@ -114,7 +117,24 @@ func (p Process) Signal(sig os.Signal) error {
 	if p.livePID() != pid {
 		return os.ErrProcessDone
 	}
-	return handle.Signal(sig)
+	if err := handle.Signal(sig); err != nil || sig != syscall.SIGSTOP {
+		return err
+	}
+	for began := time.Now(); !hasStopped(pid) && time.Since(began) < probeTimeout; {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+// hasStopped reports whether one thread of a process has stopped, and none runs. Those that wait in the kernel stop when they leave it.
+func hasStopped(pid int) bool {
+	threads, err := procfs.AllThreads(pid)
+	states := ""
+	for _, thread := range threads {
+		stat, _ := thread.Stat() // The thread may have ended.
+		states += stat.State
+	}
+	return err != nil || strings.Contains(states, "T") && !strings.Contains(states, "R")
 }
 
 // Wait returns once p does not run.

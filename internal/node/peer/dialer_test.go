@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -104,6 +105,22 @@ func (w *wire) serve(ctx context.Context, takes time.Duration, delivered func())
 	})
 }
 
+// connect makes calls until one has been answered. A handshake has half of a lease, which a crowded machine may miss.
+func (w *wire) connect(t *testing.T) {
+	t.Helper()
+	err := ErrUnsent
+	for began := time.Now(); errors.Is(err, ErrUnsent) && time.Since(began) < time.Minute; {
+		err = w.serve(t.Context(), 0, func() {})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	<-w.node.ended
+	for len(w.hungUp) > 0 {
+		<-w.hungUp
+	}
+}
+
 func manyNodes(n int) (nodes []actor.Node) {
 	for i := range n {
 		nodes = append(nodes, actor.Node{Addr: fmt.Sprint("unused-", i)})
@@ -115,17 +132,18 @@ func TestAnIdleConnectionIsKeptAndCarriesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWire(t)
 	w.SetNodes(manyNodes(200))
-	if err := w.serve(t.Context(), 0, func() {}); err != nil {
-		t.Fatal(err)
-	}
-	time.Sleep(shortLease / 2)
-	before := w.bytes.Load()
-	time.Sleep(shortLease)
-	if idle := w.bytes.Load() - before; idle > 0 {
-		t.Errorf("an idle connection carried %d bytes", idle)
+	w.connect(t)
+	connections := w.connections.Load()
+	// The call's last bytes may be late. Pings would come in every lease.
+	for before, leases := int64(-1), 0; w.bytes.Load() != before; leases++ {
+		if leases == 5 {
+			t.Fatalf("an idle connection carried %d bytes", w.bytes.Load()-before)
+		}
+		before = w.bytes.Load()
+		time.Sleep(shortLease)
 	}
 	// A call that says nothing for longer than a lease is not taken for silence, at either end.
-	if err := w.serve(t.Context(), shortLease*3/2, func() {}); err != nil || w.connections.Load() != 1 {
+	if err := w.serve(t.Context(), shortLease*3/2, func() {}); err != nil || w.connections.Load() != connections {
 		t.Errorf("the next call ended with %v, on connection %d", err, w.connections.Load())
 	}
 }
@@ -133,6 +151,7 @@ func TestAnIdleConnectionIsKeptAndCarriesNothing(t *testing.T) {
 func TestBothEndsGiveUpACallWhoseConnectionFallsSilent(t *testing.T) {
 	t.Parallel()
 	w := newWire(t)
+	w.connect(t)
 	atRouter := w.serve(t.Context(), time.Minute, func() { w.cut.Store(true) })
 	if atNode := <-w.node.ended; atRouter == nil || atNode == nil {
 		t.Errorf("the router got %v, and the node %v", atRouter, atNode)
@@ -142,9 +161,7 @@ func TestBothEndsGiveUpACallWhoseConnectionFallsSilent(t *testing.T) {
 func TestASilentConnectionIsClosedThoughItsCallWasGivenUp(t *testing.T) {
 	t.Parallel()
 	w := newWire(t)
-	if err := w.serve(t.Context(), 0, func() {}); err != nil {
-		t.Fatal(err)
-	}
+	w.connect(t)
 	time.Sleep(shortLease / 2)
 	w.cut.Store(true)
 	brief, cancel := context.WithTimeout(t.Context(), shortLease/4)
@@ -158,6 +175,7 @@ func TestAmongManyNodesAConnectionMakesWayOnceItsCallHasEnded(t *testing.T) {
 	w := newWire(t)
 	nodes := manyNodes(1000)
 	w.SetNodes(nodes)
+	w.connect(t)
 	err := w.serve(t.Context(), shortLease/4, func() {
 		for _, n := range nodes[:keptAmongMany] {
 			w.Node(n.Addr) // This dials nothing.

@@ -5,7 +5,6 @@ package model
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -30,27 +29,32 @@ func startGuest(t *testing.T, program string, script []byte, layout Layout) (*os
 	if err := os.WriteFile(path, script, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	free.Close()
+	defer listener.Close()
+	socket, err := listener.(*net.TCPListener).File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
 	fill, _ := json.Marshal(layout)
 	cmd := exec.CommandContext(t.Context(), program, path, string(fill))
-	cmd.Env = append(os.Environ(), "BENCH_HOME="+home, fmt.Sprint("BENCH_PORT=", free.Addr().(*net.TCPAddr).Port))
+	cmd.Env = append(os.Environ(), "BENCH_HOME="+home, "BENCH_SOCKET=3")
+	cmd.ExtraFiles = []*os.File{socket}
 	cmd.Stderr = t.Output()
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { cmd.Wait() })
-	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if conn, err := net.Dial("tcp", free.Addr().String()); err == nil {
-			conn.Close()
-			return cmd.Process, "http://" + free.Addr().String()
-		}
+	url := "http://" + listener.Addr().String()
+	ready, err := (&http.Client{Timeout: 2 * time.Minute}).Post(url+"/none", "", bytes.NewBufferString("{}")) // Any answer will do.
+	if err != nil {
+		t.Fatal("the guest never answered:", err)
 	}
-	t.Fatal("the guest never listened")
-	return nil, ""
+	ready.Body.Close()
+	return cmd.Process, url
 }
 
 // stopFor stops a child, and returns for how long it is known to have stood still.
