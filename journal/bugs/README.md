@@ -29,6 +29,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CHK-6](CHK-6.md): A request id ran twice across a rebuild of the registry.
 - [CHK-7](CHK-7.md): A pause or a move failed a command's input with "its answer was lost".
 - [CHK-8](CHK-8.md): A crash undid up to a minute of work while a model streamed.
+- [CI-1](CI-1.md): A test of call sites never ended on a slower host.
+- [CI-2](CI-2.md): A wake timer undid a pause that had answered 200.
+- [CI-4](CI-4.md): The router rig's fence raced the node.
+- [CI-5](CI-5.md): A test took its first connection for the oldest handshake.
+- [CI-9](CI-9.md): Six tests assumed a speed or an order.
 - [CLI-1](CLI-1.md): A signal that came due during a sleep or a save did not interrupt its call.
 - [CLI-2](CLI-2.md): A crash during a download hid a rollback from E2B's SDK.
 - [CLI-3](CLI-3.md): A handle hung if its sandbox was resumed while it was being saved.
@@ -211,6 +216,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-51](KE-51.md): One held load could stop all of a guest's threads.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
+- [KJ-7](KJ-7.md): Through E2B's API or a preview, a write overwrote one that came later.
+- [KJ-8](KJ-8.md): On a kept connection, one client's body became a request, and the next client got its answer.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
 - [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
 - [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
@@ -255,6 +262,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LOG-5](LOG-5.md): A slow call of one timer held up the actor's other timers.
 - [LOG-6](LOG-6.md): The cancellation of a timer ignored `Torpor-Uid`.
 - [LOG-8](LOG-8.md): The answer after a fork named an older checkpoint than the fork had.
+- [MEM-1](MEM-1.md): A read from a Unix stream socket into a mapped file put zeros in the file.
+- [MEM-2](MEM-2.md): After a wake the pager filled pages that the guest never touched, and a process that fitted was killed.
 - [MNT-1](MNT-1.md): One rotten inode stopped a restore, and stranded a growth.
 - [MNT-2](MNT-2.md): `ready` passed while the bucket refused every call.
 - [MNT-3](MNT-3.md): A backup rolled back the actors of nodes that had only stalled.
@@ -582,6 +591,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PBL-9](PBL-9.md): `COPY --chown=1200` gave the group of that account, and not 1200.
 - [PBL-10](PBL-10.md): An E2B build kept `${NAME:-DEFAULT}` and unset names as text.
 - [PBL-8](PBL-8.md): `Secret.fill` threw for a secret that had just been made.
+- [PBR-1](PBR-1.md): An append on a mounted bucket overwrote what another writer had added.
+- [PBR-3](PBR-3.md): A container could not change a symlink of its image.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [PRV-1](PRV-1.md): A guest that booted just after its tenant was allowed the privilege did not get it.
 - [PRV-2](PRV-2.md): A file on a mounted bucket stayed empty if an exit had closed it.
@@ -601,6 +612,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
 - [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
 - [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
+- [RCR-1](RCR-1.md): A request ran after one that had reached another router later, since its node forgave the delay.
+- [REA-1](REA-1.md): A pipelined request ran after a later one of its own burst.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [REC-4](REC-4.md): One request with an issued token stalled a router that could not reach the registry.
@@ -754,6 +767,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
 - [STS-1](STS-1.md): After a cut, a node took a new lease at once, and then held requests for up to 19 s.
 - [STS-2](STS-2.md): A node that had lost only the store went on taking wakes.
+- [SUS-8](SUS-8.md): An answer that was written under TCP_CORK in two parts never ended.
 - [SWM-1](SWM-1.md): A guest that was parked with no image was loaded again at once.
 - [SWM-2](SWM-2.md): A heavy wake waited behind a background fill.
 - [SWM-3](SWM-3.md): Sweeps began however far a node was past its bound.
