@@ -13,7 +13,7 @@ func TestANewBackupRefusesAnOldCluster(t *testing.T) {
 	t.Parallel()
 	var last release
 	for _, r := range releases(t) {
-		if r.format < actor.Format {
+		if r.format < actor.PreviousFormat {
 			last = r
 		}
 	}

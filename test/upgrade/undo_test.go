@@ -8,11 +8,11 @@ import (
 	"github.com/torpor-dev/torpor/test/rig"
 )
 
-// An upgrade that keeps the format can be undone. The old program must then run today's sandbox build.
+// An upgrade that has not been finished can be undone. The old program must then run today's sandbox build.
 func TestAnUndoneUpgradeWakesANewActor(t *testing.T) {
 	t.Parallel()
 	for _, from := range releases(t) {
-		if from.format != actor.Format {
+		if from.format < actor.PreviousFormat {
 			continue
 		}
 		t.Run(from.commit[:8], func(t *testing.T) {
