@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -23,7 +24,7 @@ type load struct{ cores, ram bool }
 // A loadMeter watches the machine. What it cannot read, it takes to be plentiful.
 type loadMeter struct {
 	at    time.Time
-	times procfs.CPUStat
+	times processorTimes
 	// spareCores is what was idle beyond leastIdle in the last period, less the claims that have been granted since.
 	spareCores float64
 	shortOfRAM bool
@@ -44,14 +45,27 @@ func (m *loadMeter) shortages(cores float64) load {
 func (m *loadMeter) measure() {
 	fs, _ := procfs.NewDefaultFS()
 	stat, _ := fs.Stat()
-	idle := func(c procfs.CPUStat) float64 { return c.Idle + c.Iowait }
-	all := func(c procfs.CPUStat) float64 {
-		return idle(c) + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
-	}
-	spareSeconds := idle(stat.CPUTotal) - idle(m.times) - leastIdle*(all(stat.CPUTotal)-all(m.times))
+	times := ownTimes(stat)
+	spareSeconds := times.idle - m.times.idle - leastIdle*(times.all-m.times.all)
 	m.spareCores = spareSeconds / time.Since(m.at).Seconds()
-	m.at, m.times = time.Now(), stat.CPUTotal
+	m.at, m.times = time.Now(), times
 
 	memory, err := fs.Meminfo()
 	m.shortOfRAM = err == nil && float64(*memory.MemAvailable) < leastAvailable*float64(*memory.MemTotal)
+}
+
+// processorTimes are in seconds.
+type processorTimes struct{ idle, all float64 }
+
+// ownTimes adds up the times of the processors on which this process may run.
+func ownTimes(stat procfs.Stat) (sum processorTimes) {
+	var own unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &own) // This fails only on a machine of over 1,024 processors.
+	for number, c := range stat.CPU {
+		if own.IsSet(int(number)) {
+			sum.idle += c.Idle + c.Iowait
+			sum.all += c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+		}
+	}
+	return sum
 }
