@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/test/rig"
@@ -43,6 +44,10 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 				rig.Equal(t, id+"'s files after a reboot", s.stateOf(id).Files, s.states[id].Files)
 			}
 
+			if from.format >= actor.PreviousFormat { // Until then, the old program may come back.
+				s.torpor("ready", "--nodes", "3", "--wait", "2m")
+				s.torpor("upgrade", "finish", "--wait", "2m")
+			}
 			// Format 3 knew of no later one, and so cannot refuse it.
 			if 3 < from.format && from.format < pack.Version {
 				s.goBack()
