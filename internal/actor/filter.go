@@ -22,6 +22,10 @@ type EgressFilter struct {
 	Allow []string
 }
 
+func isFilters(entry string) bool {
+	return strings.HasPrefix(entry, denyMark) || strings.HasPrefix(entry, allowMark)
+}
+
 // SplitEgress parts the entries of an AllowEgress that give a way out from those of its filter.
 func SplitEgress(entries []string) (reach []string, f EgressFilter) {
 	for _, entry := range entries {

@@ -12,11 +12,11 @@ func TestAChangeOfTheAllowedHostsKeepsTheFilter(t *testing.T) {
 	for whose, has := range map[string]struct{ template, own Limits }{"its own": {own: filtered}, "its snapshot's": {template: filtered}} {
 		change := LimitChange{To: narrower, Template: has.template, OnlyLower: true}
 		got, err := change.Apply(has.own)
-		if err != nil || !slices.Equal(got.AllowEgress, closed.Over([]string{"a"})) {
+		if err != nil || !slices.Equal(has.template.With(got).AllowEgress, closed.Over([]string{"a"})) {
 			t.Errorf("with %s filter, an actor's list became %q: %v", whose, got.AllowEgress, err)
 		}
 		change.SetsFilter = true
-		if got, _ := change.Apply(has.own); !slices.Equal(got.AllowEgress, narrower.AllowEgress) {
+		if got, _ := change.Apply(has.own); !slices.Equal(has.template.With(got).AllowEgress, []string{"a", "b"}) {
 			t.Errorf("%s filter cannot be taken off: %q", whose, got.AllowEgress)
 		}
 	}

@@ -11,6 +11,7 @@ type Limits struct {
 	Disk   int64 // bytes
 	CPUs   float64
 	// AllowEgress is as in Spec, and counts only if SetsEgress is set. An empty list then allows nothing.
+	// In a record, both lists may refer to the template's, so read them through With.
 	AllowEgress []string
 	SetsEgress  bool
 	// EgressHeaders is as in Spec, and counts only if SetsHeaders is set.
@@ -26,8 +27,8 @@ func (l Limits) IsZero() bool {
 	return l.Memory == 0 && l.Disk == 0 && l.CPUs == 0 && !l.SetsEgress && !l.SetsHeaders && !l.SetsPrivileged
 }
 
-// With returns l, with each limit that change sets replaced.
-func (l Limits) With(change Limits) Limits {
+// replace returns l, with each limit that change sets replaced.
+func (l Limits) replace(change Limits) Limits {
 	l.Memory = cmp.Or(change.Memory, l.Memory)
 	l.Disk = cmp.Or(change.Disk, l.Disk)
 	l.CPUs = cmp.Or(change.CPUs, l.CPUs)
@@ -103,16 +104,21 @@ type LimitChange struct {
 	Ceiling Ceiling `json:",omitzero"`
 	// Owner is the owner of the caller's secrets. Even with OnlyLower, the caller may send those where it likes.
 	Owner string
-	// SetsFilter has To.AllowEgress replace the EgressFilter even if it has none. Only E2B's API can take that off.
+	// SetsFilter marks a change by E2B's API. Of To's lists, only the EgressFilter and the rules count, and they replace
+	// the actor's even if they are empty.
 	SetsFilter bool `json:",omitzero"`
 }
 
 // Target returns To as it applies to an actor that has the limits now: with that actor's filter, unless it gives another.
 func (c LimitChange) Target(now Limits) Limits {
 	to := c.To
+	if c.SetsFilter {
+		now.SetsEgress, now.SetsHeaders = true, true
+		return filterAndRulesOver(now, to)
+	}
 	to.AllowEgress = c.Ceiling.Narrow(to.AllowEgress, now.AllowEgress)
 	reach, given := SplitEgress(to.AllowEgress)
-	if to.SetsEgress && !c.SetsFilter && len(given.Deny) == 0 {
+	if to.SetsEgress && len(given.Deny) == 0 {
 		_, kept := SplitEgress(now.AllowEgress)
 		to.AllowEgress = kept.Over(reach)
 	}
@@ -131,7 +137,7 @@ func (c LimitChange) Apply(own Limits) (Limits, error) {
 	if c.To.Disk != 0 && c.To.Disk != now.Disk && c.To.Disk < now.Disk+minGrowth {
 		return own, Errorf(BadRequest, "a disk can only grow, and by at least %d MiB. This one has %d bytes", minGrowth>>20, now.Disk)
 	}
-	return own.With(c.To), nil
+	return own.replace(c.toStore(own)), nil
 }
 
 // CheckLasting refuses a lower limit on memory that a guest might not meet by losing processes.
@@ -165,8 +171,7 @@ func (c LimitChange) refuseRaise(now Limits) error {
 	// An entry that looks narrower may reach more: a host that is named outright may be a private one, and * never is.
 	reach, _ := SplitEgress(to.AllowEgress)
 	for _, entry := range reach {
-		isHeld := slices.Contains(now.AllowEgress, entry) || slices.Contains(now.AllowEgress, withoutLastDot(entry))
-		if !isHeld && (entry == "" || c.Ceiling.asPartOfInternet(entry) != entry) {
+		if !holdsEntry(now.AllowEgress, entry) && (entry == "" || c.Ceiling.asPartOfInternet(entry) != entry) {
 			return Errorf(Forbidden, "only an admin may add to allow_egress, and %.80q is not in it", entry)
 		}
 	}
@@ -180,7 +185,7 @@ func (c LimitChange) refuseRaise(now Limits) error {
 
 // Has reports whether each limit that want sets is the same in l.
 func (l Limits) Has(want Limits) bool {
-	with := l.With(want)
+	with := l.replace(want)
 	return with.Memory == l.Memory && with.Disk == l.Disk && with.CPUs == l.CPUs && with.Privileged == l.Privileged && with.SameNetwork(l)
 }
 

@@ -43,9 +43,8 @@ func (c Ceiling) asPartOfInternet(entry string) string {
 func (c Ceiling) Narrow(entries, held []string) []string {
 	entries = slices.Clone(entries)
 	for i, entry := range entries {
-		isFilters := strings.HasPrefix(entry, denyMark) || strings.HasPrefix(entry, allowMark)
 		isGiven := slices.Contains(c.AllowEgress, entry) || slices.Contains(held, entry)
-		if part := c.asPartOfInternet(entry); part != "" && !isFilters && !isGiven {
+		if part := c.asPartOfInternet(entry); part != "" && !isFilters(entry) && !isGiven {
 			entries[i] = part
 		}
 	}

@@ -43,6 +43,11 @@ func (r Record) TemplateFamily() UID { return cmp.Or(r.TemplateUID, r.UID) }
 // SnapshotBefore returns the name of the snapshot that the rebase with a key makes.
 func SnapshotBefore(id ID, key uint64) string { return fmt.Sprintf("%.47s-before-%08x", id, key>>32) }
 
+// IsWayBack reports whether the template is the snapshot that a rebase has made. Nobody chose its name, or chose to share it.
+func (t Template) IsWayBack() bool {
+	return t.Snapshot && t.Name == SnapshotBefore(t.Of, t.Origin.Call)
+}
+
 // These bound the paths that a rebase keeps. They are judgements.
 const maxKept, maxKeptLength = 64, 1024
 

@@ -69,3 +69,14 @@ func (r Record) Build(t Template) string {
 func (t Template) HoldsAnActor() bool {
 	return (t.HasRun || t.Root.Pack.Fence != TemplateFence) && !IsBuilders(t.Name)
 }
+
+// StartOf returns t as an actor of owner's starts from it while it has no head. Without a Build, the actor gets only the files.
+// A guest keeps what its boot has let it open, and lacks what that has withheld. So it gets warm memory only if its own boot would
+// have had the same privilege.
+func (t Template) StartOf(r Record, owner Tenant) Template {
+	privileged := r.Spec(t).Privileged && owner.MayBePrivileged()
+	if privileged != t.Privileged && !t.HoldsAnActor() {
+		t.Build, t.Lasting = "", 0
+	}
+	return t
+}

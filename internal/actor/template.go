@@ -15,6 +15,12 @@ const (
 	DefaultCPUs   = 4
 )
 
+// AgentProgram is where a template has the guest agent.
+const AgentProgram = "/.torpor/agent"
+
+// HasAgent reports whether the guest agent is the first process. Whoever may call such an actor can run any command there.
+func (s Spec) HasAgent() bool { return len(s.Command) > 0 && s.Command[0] == AgentProgram }
+
 // Provenance says what a template was made from. Torpor keeps it for people and tools, and never acts on it.
 type Provenance struct {
 	// Source is an image's reference, or the name of a folder, a tar or a Dockerfile.

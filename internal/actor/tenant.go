@@ -94,6 +94,16 @@ func (c Ceiling) CheckNewActor(l Limits, kind, name string) error {
 	return nil
 }
 
+// CheckOtherProgram refuses to put a program of the tenant's choice in the place of a fixed one, if the actor has own limits which
+// the tenant could not give a new actor of that template. An admin has given those to the fixed program. owner is as in LimitChange.
+func (c Ceiling) CheckOtherProgram(template, own Limits, owner string) error {
+	if err := (LimitChange{To: template.With(own), Ceiling: c, Owner: owner}).refuseRaise(c.Over(template)); err != nil {
+		return Errorf(Forbidden, "the actor has no guest agent, and has limits that only an admin may give another program (%v): "+
+			"take those off first", err)
+	}
+	return nil
+}
+
 // CheckStored refuses whatever could make a full tenant store more.
 func (t Tenant) CheckStored() error {
 	if !t.Full {

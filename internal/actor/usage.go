@@ -13,7 +13,7 @@ type Usage struct {
 	Stored int64
 	// Cold is the part of Stored that is in the cold tier.
 	Cold int64
-	// Inherited is the size of the checkpoint that a fork began with, and keeps for life. It leaves out the template's.
+	// Inherited is the size of the packs of the checkpoint that a fork or an import began with. It leaves out the template's.
 	Inherited int64
 	// LastUse is when the actor last had work, in Unix seconds.
 	LastUse int64

@@ -24,8 +24,8 @@ import (
 // Agent is an http.Handler.
 type Agent struct {
 	mux *http.ServeMux
-	// templateUser is the UID:GID that the template runs as, or empty.
-	templateUser string
+	// templateUser is the UID:GID that the template runs as, and templateWorkdir is its working folder. Either may be empty.
+	templateUser, templateWorkdir string
 	// defaultsFile is where /init's defaults are kept, or empty. See KeepDefaults.
 	defaultsFile string
 	streams      streams
@@ -37,7 +37,8 @@ type Agent struct {
 	cpu          cpuMeter
 	jobs         jobs
 
-	mu       sync.Mutex
+	mu sync.Mutex
+	// defaults has only what /init has been told.
 	defaults protocol.Init
 	// processes lists the running processes, oldest first.
 	processes []*process
@@ -50,7 +51,7 @@ type Agent struct {
 // New returns an Agent. user, as UID:GID, and workdir are the template's, and may be empty.
 func New(user, workdir string) *Agent {
 	mux := http.NewServeMux()
-	a := &Agent{mux: mux, templateUser: user, defaults: protocol.Init{Workdir: workdir, Envs: map[string]string{}}}
+	a := &Agent{mux: mux, templateUser: user, templateWorkdir: workdir, defaults: protocol.Init{Envs: map[string]string{}}}
 	a.uploads.folder = protocol.Program + "-uploads"
 	a.streams.generationFile = "/proc/torpor/generation"
 	a.cpu.at = time.Now()

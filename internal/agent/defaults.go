@@ -34,7 +34,7 @@ func (a *Agent) saveDefaultsLocked() {
 	if a.defaultsFile == "" {
 		return
 	}
-	text, _ := json.Marshal(a.defaults) // Strings can always be encoded.
+	text, _ := json.Marshal(protocol.KeptDefaults{Init: a.defaults, OnlyTold: true}) // Strings can always be encoded.
 	fresh := a.defaultsFile + ".new"
 	err := os.WriteFile(fresh, text, 0o600)
 	if err == nil {

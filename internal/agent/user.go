@@ -44,8 +44,8 @@ func (a *Agent) accountOf(c *call) (account, error) {
 	acc := newAccount(u)
 	acc.isTemplates = strings.HasPrefix(cmp.Or(a.templateUser, "0:0"), u.Uid+":")
 	acc.onlyGroup = name == "" && strings.HasSuffix(a.templateUser, protocol.OnlyGroup)
-	if defaults.Workdir != "" {
-		acc.workdir = acc.resolve(defaults.Workdir)
+	if workdir := cmp.Or(defaults.Workdir, a.templateWorkdir); workdir != "" {
+		acc.workdir = acc.resolve(workdir)
 	}
 	return acc, nil
 }

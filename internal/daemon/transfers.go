@@ -33,6 +33,11 @@ func (t transfers) Export(ctx context.Context, w io.Writer, e registry.Export, w
 	}
 	defer image.Close()
 	if !form.OnlyFiles {
+		if e.Epoch == 0 && e.Build == "" && image.Build() != "" { // The actor has never run, and would not get its template's memory.
+			if err := image.ForgetMemory(); err != nil {
+				return err
+			}
+		}
 		h := actorfile.Header{
 			Template: what.Template.Name, Spec: what.Template.Spec, Build: image.Build(), Lasting: e.Lasting,
 			Seq: e.Seq, Labels: what.Labels, Timers: e.Timers,

@@ -142,6 +142,7 @@ func (a *localActor) activate(rec actor.Record, report *wakeReport, span *tracin
 	}
 	step := ownership.Activate(rec, n.cfg.Self)
 	step.Record.Nonce = actor.NewNonce()
+	step.Record.Limits = rec.LimitsAsAsked(template.Limits()) // Every change of template begins with an activation.
 	inc := newIncarnation(n, template.Spec, rec, step.Record)
 
 	// A new instance starts while the registry is asked. Until the registry has agreed, the gate keeps the guest silent.

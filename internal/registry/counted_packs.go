@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"maps"
 	"math"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -28,6 +29,19 @@ func countedAmong(named actor.PackSizes, owner actor.UID, from actor.Template) (
 		}
 	}
 	return counted, nil
+}
+
+// inheritedAmong returns the bytes that count for a fork which keeps owner's checkpoint. It leaves out what from itself counts for.
+func inheritedAmong(named actor.PackSizes, owner actor.UID, from actor.Template) (int64, error) {
+	counted, err := countedAmong(named, owner, from)
+	if err != nil {
+		return 0, err
+	}
+	if len(from.Counted) == 0 && !from.Copy { // Only an import's template leaves its bytes to its actors.
+		maps.DeleteFunc(counted, func(p actor.PackID, _ int64) bool { return p.Fence == actor.TemplateFence })
+	}
+	err = eachCounted(from, func(p actor.PackID, _ int64) { delete(counted, p) })
+	return counted.Total(), err
 }
 
 func encodeCounted(counted actor.PackSizes) []byte {

@@ -37,18 +37,22 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 	if actor.CodeOf(err) == actor.NotFound {
 		return ownership.Step{}, actor.ErrFenced
 	}
+	var own actor.Limits
 	if err == nil {
-		err = checkForkLimits(rec, t, want.Limits)
+		own, err = limitsOfForks(rec, t, want.Limits)
 	}
 	want.Limits.To = want.Limits.Target(rec.Spec(t).Limits())
 	b := ownership.ForkPlan{ForkTargets: want, Spec: rec.SnapshotSpec(t), Root: rec.Head.Root, Build: rec.Head.Build}
+	b.Own = own
 	b.Lasting = rec.Head.Lasting
 	b.HasRun = !b.Root.IsZero() || t.HasRun
-	if b.Root.IsZero() && (want.Snapshot != "" || forExport) {
+	if err == nil && b.Root.IsZero() && (want.Snapshot != "" || forExport) {
 		// The actor has never been saved, so its snapshot is that of its template.
-		b.Root = t.Root
-		b.Build = t.Build
-		b.Lasting = t.Lasting
+		var start actor.Template
+		start, err = fk.r.Templates().StartOf(ctx, rec, t)
+		b.Root = start.Root
+		b.Build = start.Build
+		b.Lasting = start.Lasting
 	}
 	var named actor.PackSizes
 	if err == nil && !b.Root.IsZero() {
@@ -57,6 +61,9 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 	}
 	if err == nil && want.Snapshot != "" {
 		b.Counted, err = countedAmong(named, rec.UID, t)
+	}
+	if err == nil && len(want.Forks) > 0 && !rec.Head.Root.IsZero() {
+		b.Inherited, err = inheritedAmong(named, rec.UID, t)
 	}
 	if err == nil && (want.Snapshot != "" || forExport) {
 		b.Timers, err = fk.timersOfHead(ctx, rec)
@@ -71,16 +78,15 @@ func (fk Forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkT
 	return ownership.Fork(rec, b), err
 }
 
-// checkForkLimits refuses for a fork whatever change of limits would be refused for its source, if that were asleep.
-func checkForkLimits(source actor.Record, t actor.Template, change actor.LimitChange) error {
+// limitsOfForks returns the own limits that a change would give the source, if that were asleep. It refuses what would be refused there.
+func limitsOfForks(source actor.Record, t actor.Template, change actor.LimitChange) (actor.Limits, error) {
 	change.Template = t.Limits()
-	if _, err := change.Apply(source.Limits); err != nil {
-		return err
-	}
+	own, err := change.Apply(source.LimitsAsAsked(change.Template))
+	lasting := source.Head.Lasting
 	if source.Head.Root.IsZero() {
-		return change.CheckLasting(source.Limits, t.Lasting)
+		lasting = t.Lasting
 	}
-	return change.CheckLasting(source.Limits, source.Head.Lasting)
+	return own, cmp.Or(err, change.CheckLasting(source.Limits, lasting))
 }
 
 // maxForkBytes leaves room for the source's own record within the 8 MiB that a member takes in one transaction.
@@ -120,9 +126,9 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			LastNode: source.LastNode,
 			Head:     actor.Head{Root: b.Root, Build: b.Build, Lasting: b.Lasting},
 			Origin:   origin,
-			Limits:   source.Limits.With(b.Limits.To),
+			Limits:   b.Own,
 			Command:  source.Command,
-			Usage:    actor.Usage{Inherited: source.Usage.Report().Stored},
+			Usage:    actor.Usage{Inherited: b.Inherited},
 			Cooled:   actor.Cooled{NeedsTier: source.Cooled.NeedsTier},
 			Born:     time.Now().Unix(),
 		}

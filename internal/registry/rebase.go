@@ -44,7 +44,7 @@ func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name, snap
 			"fork the actor to another id, and move the fork", other.Name, snapshot)
 	}
 	onto := actor.Onto{Template: t.Name, UID: t.UID, TemplateDisk: t.Disk, LeastDisk: t.Disk}
-	return onto, accounts.checkCeiling(ctx, onto.Apply(rec), t)
+	return onto, ts.checkOnto(ctx, rec, onto, t)
 }
 
 // ontoForRewind returns the template that an actor needs for one of its snapshots, unless that is the one which it has.
@@ -54,12 +54,15 @@ func (ts Templates) ontoForRewind(ctx context.Context, rec actor.Record, snapsho
 	if schema.FamilyOf(then.TemplateFamily()) == schema.FamilyOf(rec.TemplateFamily()) {
 		return actor.Onto{}, nil
 	}
-	t, err := ts.read(ctx, then)
-	t.Name = snapshot.OfTemplate
+	t, err := ts.earlier(ctx, then)
 	if actor.CodeOf(err) == actor.NotFound {
 		t, err = snapshot, nil
 	}
-	return actor.Onto{Template: t.Name, UID: t.UID, TemplateDisk: t.Disk, LeastDisk: snapshot.Disk}, err
+	if err != nil {
+		return actor.Onto{}, err
+	}
+	onto := actor.Onto{Template: t.Name, UID: t.UID, TemplateDisk: t.Disk, LeastDisk: snapshot.Disk}
+	return onto, ts.checkOnto(ctx, rec, onto, t)
 }
 
 // withRebase adds to a step's transaction all that a change of template changes outside the record.

@@ -77,6 +77,9 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 	for {
 		t, revision, err := fk.r.Templates().template(ctx, snapshot)
 		if err == nil {
+			t, err = fk.r.Templates().StartOf(ctx, rec, t)
+		}
+		if err == nil {
 			err = fk.checkRewind(ctx, rec, t)
 		}
 		if err == nil {

@@ -132,3 +132,9 @@ func (as Accounts) checkCeiling(ctx context.Context, rec actor.Record, t actor.T
 	}
 	return owner.Ceiling.CheckNewActor(limits, "template", t.Name)
 }
+
+// StartOf is actor.Template.StartOf, with the actor's owner as it is now.
+func (ts Templates) StartOf(ctx context.Context, rec actor.Record, t actor.Template) (actor.Template, error) {
+	accounts, err := ts.r.Tenants().Owning(ctx, rec.ID)
+	return t.StartOf(rec, accounts.Of(rec.ID).Tenant), err
+}

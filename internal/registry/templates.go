@@ -35,6 +35,9 @@ type storedTemplate struct {
 
 	OfTemplate    string    `json:",omitzero"`
 	OfTemplateUID actor.UID `json:",omitzero"`
+	// SameBoot is set on a snapshot that has only a template's warm memory, if that was booted with the privilege of Spec.
+	// Format 10 did not check that, so its snapshots of this kind give only their files.
+	SameBoot bool `json:",omitzero"`
 
 	Provenance actor.Provenance `json:",omitzero"`
 	Created    time.Time        `json:",omitzero"`
@@ -46,8 +49,13 @@ func (t storedTemplate) mayHoldAnImport() bool {
 	return t.Origin.Source != actor.UID{} && t.Timers == nil && !t.Created.IsZero()
 }
 
+// hasTemplatesMemory reports whether t is a snapshot of a warm template's actor that had never run, from format 10 or later.
+func (t storedTemplate) hasTemplatesMemory() bool {
+	return t.OfTemplate != "" && !t.HasRun && t.Root.Pack.Fence == actor.TemplateFence && t.Build != ""
+}
+
 func encodeTemplate(t actor.Template) []byte {
-	return kv.EncodeJSON(storedTemplate{
+	stored := storedTemplate{
 		Name:    t.Name,
 		Spec:    t.Spec,
 		UID:     t.UID,
@@ -68,11 +76,16 @@ func encodeTemplate(t actor.Template) []byte {
 
 		Provenance: t.Provenance,
 		Created:    t.Created,
-	})
+	}
+	stored.SameBoot = stored.hasTemplatesMemory()
+	return kv.EncodeJSON(stored)
 }
 
 func decodeTemplate(row *mvccpb.KeyValue) (actor.Template, error) {
 	t, err := kv.DecodeJSON[storedTemplate](row)
+	if t.hasTemplatesMemory() && !t.SameBoot {
+		t.Build, t.Lasting = "", 0
+	}
 	return actor.Template{
 		Name:     t.Name,
 		Spec:     t.Spec,

@@ -184,5 +184,12 @@ type Init struct {
 	Workdir string            `json:"defaultWorkdir,omitempty"`
 }
 
+// KeptDefaults is what DefaultsFile holds.
+type KeptDefaults struct {
+	Init
+	// OnlyTold is unset in the file of an earlier agent, which wrote its template's working folder as if /init had named that.
+	OnlyTold bool `json:"onlyTold,omitempty"`
+}
+
 // Stated is a variable of the agent's own. It lists PWD and HOME if the template has given them the values that they have by default.
 const Stated = "TORPOR_STATED"

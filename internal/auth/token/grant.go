@@ -67,6 +67,31 @@ func (g Grant) Allows(id actor.ID) bool {
 // Sees reports whether g may know of an actor, and its status.
 func (g Grant) Sees(id actor.ID) bool { return g.Observer() || g.Allows(id) }
 
+// AllowsSnapshot reports whether g may use or delete a snapshot. That holds all that an actor knew, so its name counts as an id.
+// The name of a rebase's snapshot only follows from its actor's, and so g must allow that actor too.
+func (g Grant) AllowsSnapshot(t actor.Template) bool {
+	return g.Allows(actor.ID(t.Name)) && (!t.IsWayBack() || g.Allows(t.Of))
+}
+
+// SeesTemplate reports whether g may know of a template that is not shared with it.
+func (g Grant) SeesTemplate(t actor.Template) bool { return g.Observer() || g.AllowsSnapshot(t) }
+
+// CheckSnapshot returns the error for a snapshot that g does not allow.
+func (g Grant) CheckSnapshot(t actor.Template) error {
+	switch {
+	case g.AllowsSnapshot(t):
+		return nil
+	case g.Allows(actor.ID(t.Name)):
+		return actor.Errorf(actor.Forbidden, "this token is %v: a rebase's snapshot needs one that allows its actor too", g)
+	}
+	return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, t.Name)
+}
+
+// CheckSnapshotName is CheckSnapshot for one that need not exist.
+func (g Grant) CheckSnapshotName(name string) error {
+	return g.CheckSnapshot(actor.Template{Name: name})
+}
+
 // For returns a grant for one actor, which expires and is revoked with g. It allows nothing if g does not allow that actor.
 func (g Grant) For(id actor.ID) Grant {
 	if !g.Allows(id) {

@@ -74,10 +74,16 @@ func (v *Vault) Encrypt(g token.Grant, host, name, value string) (actor.EgressHe
 
 func headerLabel(h actor.EgressHeader) []byte { return label("header", h.Owner, h.Host, h.Name) }
 
-// CheckTemplate refuses g a template whose egress headers have another owner's secrets, since its actors could spend them.
+// CheckTemplate refuses g an actor of a template whose egress headers have another owner's secrets, since that could spend them.
 // A snapshot goes by its name instead. It has the headers of an actor that were given to whoever may use that name.
+// A rebase may have been made to take them away, so its snapshot gives them only to those who may rewind to it.
 func CheckTemplate(g token.Grant, t actor.Template) error {
-	if g.Admin() || t.Snapshot {
+	if t.IsPrivate() {
+		if err := g.CheckSnapshot(t); err != nil {
+			return err
+		}
+	}
+	if g.Admin() || t.Snapshot && (g.Manages() || !t.IsWayBack()) {
 		return nil
 	}
 	for _, h := range t.EgressHeaders {

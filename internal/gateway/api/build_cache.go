@@ -38,7 +38,7 @@ func (s *server) useCachedSteps(w http.ResponseWriter, r *http.Request) error {
 	var reports []actor.CachedStep
 	for _, given := range body.Steps {
 		report := actor.CachedStep{Name: given.Name, Step: given.Step, Bytes: given.Bytes}
-		if err := cmp.Or(report.Check(), mayUseSnapshot(r, report.Name)); err != nil {
+		if err := cmp.Or(report.Check(), grantOf(r).CheckSnapshotName(report.Name)); err != nil {
 			return err
 		}
 		reports = append(reports, report)

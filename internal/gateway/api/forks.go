@@ -62,7 +62,7 @@ func (s *server) snapshot(w http.ResponseWriter, r *http.Request) error {
 	if err := actor.CheckName("template name", body.Name); err != nil {
 		return err
 	}
-	if err := mayUseSnapshot(r, body.Name); err != nil {
+	if err := grantOf(r).CheckSnapshotName(body.Name); err != nil {
 		return err
 	}
 	if err := base.CheckSnapshotName(grantOf(r), body.Name); err != nil {
@@ -107,14 +107,6 @@ func callNumber(key string, want actor.ForkTargets) uint64 {
 	return binary.LittleEndian.Uint64(sum[:]) | 1
 }
 
-// mayUseSnapshot treats a snapshot's name as an actor's id, since it holds all that an actor knew.
-func mayUseSnapshot(r *http.Request, name string) error {
-	if g := grantOf(r); !g.Allows(actor.ID(name)) {
-		return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, name)
-	}
-	return nil
-}
-
 // mayClone refuses a snapshot that the token does not allow, and any other template that has another owner's secrets.
 func (s *server) mayClone(r *http.Request, name string) error {
 	if grantOf(r).Admin() {
@@ -124,9 +116,6 @@ func (s *server) mayClone(r *http.Request, name string) error {
 	if err != nil {
 		return err
 	}
-	if t.IsPrivate() {
-		return mayUseSnapshot(r, name)
-	}
 	return vault.CheckTemplate(grantOf(r), t)
 }
 
@@ -135,12 +124,15 @@ func (s *server) mayDeleteTemplate(r *http.Request, name string) error {
 	if templateOwners(grantOf(r), r) {
 		return nil
 	}
-	if err := mayUseSnapshot(r, name); err != nil {
+	if err := grantOf(r).CheckSnapshotName(name); err != nil {
 		return err
 	}
 	t, err := s.Registry.Templates().Get(r.Context(), name)
-	if err == nil && !t.Snapshot {
+	if err != nil {
+		return err
+	}
+	if !t.Snapshot {
 		return actor.Errorf(actor.Forbidden, "template %q is no snapshot: use an admin's token to delete it", name)
 	}
-	return err
+	return grantOf(r).CheckSnapshot(t)
 }

@@ -138,7 +138,7 @@ func (s *server) mayRescue(_ http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	t, err := s.Registry.Templates().Of(r.Context(), rec)
-	if err == nil && t.Command[0] != protocol.Program {
+	if err == nil && !t.HasAgent() {
 		return actor.Errorf(actor.Forbidden, "template %q has no guest agent, so only an admin may rescue its actors", t.Name)
 	}
 	return err

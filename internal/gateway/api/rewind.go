@@ -27,7 +27,7 @@ type rewindJSON struct {
 func (to rewindJSON) name(r *http.Request) (string, error) {
 	switch {
 	case to.Checkpoint == nil:
-		return to.Snapshot, cmp.Or(actor.CheckName("snapshot name", to.Snapshot), mayUseSnapshot(r, to.Snapshot))
+		return to.Snapshot, cmp.Or(actor.CheckName("snapshot name", to.Snapshot), grantOf(r).CheckSnapshotName(to.Snapshot))
 	case to.Snapshot != "":
 		return "", actor.Errorf(actor.BadRequest, "a rewind goes to a snapshot or to a checkpoint: name only one")
 	case !grantOf(r).Manages(): // Nobody chose to share a fallback, which may hold what was erased before the token was made.
@@ -99,6 +99,9 @@ func (s *server) proveRewind(ctx context.Context, req *router.Request, rec actor
 
 func (s *server) planFallback(ctx context.Context, rec actor.Record, checkpoint actor.Epoch) (actor.Rewind, error) {
 	t, err := s.Registry.Templates().Of(ctx, rec)
+	if err == nil {
+		t, err = s.Registry.Templates().StartOf(ctx, rec, t)
+	}
 	if err != nil {
 		return actor.Rewind{}, err
 	}
@@ -135,10 +138,6 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 				key := req.Reboot.Key
 				req.Reboot, release, err = s.Registry.Forks().PlanRewind(ctx, rec, to.Snapshot)
 				req.Reboot.Key = key
-				if g := grantOf(r); err == nil && !req.Reboot.Onto.IsZero() && !g.Manages() {
-					release(ctx)
-					return actor.Errorf(actor.Forbidden, "this token is %v: that snapshot has another template, so it needs an admin's or a tenant's", g)
-				}
 			}
 		}
 		req.Expects = true

@@ -91,7 +91,7 @@ func (s *server) eachVisibleTemplate(r *http.Request, visit func(actor.Template)
 	}
 	show := func(t actor.Template) (err error) {
 		t.Sharing, err = sharings.Of(t)
-		if err != nil || !t.Shared && !g.Sees(actor.ID(t.Name)) {
+		if err != nil || !t.Shared && !g.SeesTemplate(t) {
 			return err
 		}
 		return visit(s.describeTemplate(r, t))

@@ -68,23 +68,22 @@ func (c createJSON) check() error {
 	return checkHostMask(c.Network.MaskRequestHost)
 }
 
-// limitsFor returns the limits that a new E2B sandbox has in place of its template's.
+// limitsFor returns a new E2B sandbox's own limits, which lay its filter and its rules over its template's lists.
 // A snapshot's filter holds unless another is asked for.
 func (s *Server) limitsFor(c createJSON, t actor.Template, rules []actor.EgressHeader) (own actor.Limits, err error) {
+	change := actor.LimitChange{Template: t.Limits(), SetsFilter: true}
 	if c.Network.Rules != nil {
-		if own, err = replaceRules(t.EgressHeaders, rules); err != nil {
+		if change.To, err = replaceRules(t.EgressHeaders, rules); err != nil {
 			return own, err
 		}
 	}
-	if c.Internet == nil && c.Network.AllowOut == nil && c.Network.DenyOut == nil {
-		return own, nil
+	if c.Internet != nil || c.Network.AllowOut != nil || c.Network.DenyOut != nil {
+		if change.To.AllowEgress, err = s.withFilter(t.AllowEgress, c.Network.egressJSON, c.Internet); err != nil {
+			return own, err
+		}
+		change.To.SetsEgress = !slices.Equal(change.To.AllowEgress, t.AllowEgress)
 	}
-	entries, err := s.withFilter(t.AllowEgress, c.Network.egressJSON, c.Internet)
-	if !slices.Equal(entries, t.AllowEgress) {
-		own.AllowEgress = entries
-		own.SetsEgress = true
-	}
-	return own, err
+	return change.Apply(own)
 }
 
 // timeoutOf reads an E2B sandbox's timeout, which a client may leave out.
@@ -175,9 +174,6 @@ func (s *Server) create(w http.ResponseWriter, r *http.Request, g token.Grant) e
 		}
 		ws = startWorkspace(ws, actor.ID(id), g, now)
 		return s.Registry.Workspaces().Create(ctx, &ws, func(t actor.Template) (own actor.Limits, _ error) {
-			if t.IsPrivate() && !g.Allows(actor.ID(t.Name)) {
-				return own, forbiddenSnapshot(g, t.Name)
-			}
 			if err := vault.CheckTemplate(g, t); err != nil {
 				return own, err
 			}

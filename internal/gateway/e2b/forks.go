@@ -22,12 +22,6 @@ import (
 // unfinishedForkLife is how long a fork lasts if the router that made it dies before it has made it a sandbox. It is a judgement.
 const unfinishedForkLife = 10 * time.Minute
 
-// forbiddenSnapshot returns the error for a snapshot that g does not allow. A snapshot's name counts as an actor's id,
-// since it holds all that an actor knew.
-func forbiddenSnapshot(g token.Grant, name string) error {
-	return actor.Errorf(actor.Forbidden, "this token is %v: a snapshot needs one that would allow an actor called %.80q", g, name)
-}
-
 // createForks makes forks or a snapshot. A name that is taken is a conflict, although E2B would replace a snapshot.
 func (s *Server) createForks(ctx context.Context, ws registry.Workspace, want actor.ForkTargets) (err error) {
 	if ws, err = s.rebootIfTimedOut(ctx, ws); err != nil {
@@ -155,10 +149,7 @@ func snapshotName(ctx context.Context, g token.Grant, id string) (string, error)
 		err = checkTags(own, []string{tag})
 	}
 	own = nameOfTag(own, tag)
-	if err == nil && !g.Allows(actor.ID(own)) {
-		err = forbiddenSnapshot(g, own)
-	}
-	return own, cmp.Or(err, base.CheckSnapshotName(g, own))
+	return own, cmp.Or(err, g.CheckSnapshotName(own), base.CheckSnapshotName(g, own))
 }
 
 func (s *Server) snapshot(w http.ResponseWriter, r *http.Request, g token.Grant) error {
@@ -206,7 +197,7 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 	page := []any{}
 	var last, next string
 	err = s.eachTemplate(r.Context(), g.Name, q.Get("nextToken"), func(t actor.Template) bool {
-		visible := t.Snapshot && g.Sees(actor.ID(t.Name))
+		visible := t.Snapshot && g.SeesTemplate(t)
 		wanted := (name == "" || t.Name == name) && (source == "" || t.Of == source)
 		if !visible || !wanted {
 			return true
@@ -226,8 +217,8 @@ func (s *Server) listSnapshots(w http.ResponseWriter, r *http.Request, g token.G
 }
 
 func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.Grant, name string) error {
-	if !g.Allows(actor.ID(name)) {
-		return forbiddenSnapshot(g, name)
+	if err := g.CheckSnapshotName(name); err != nil {
+		return err
 	}
 	return httpx.NoContent(w, callRegistry(r.Context(), actor.Unconfirmed, func(ctx context.Context) error {
 		t, err := s.Registry.Templates().Get(ctx, name)
@@ -236,6 +227,9 @@ func (s *Server) deleteSnapshot(w http.ResponseWriter, r *http.Request, g token.
 		}
 		if !t.Snapshot {
 			return actor.Errorf(actor.Forbidden, "template %q is no snapshot: use torpor template delete", name)
+		}
+		if err := g.CheckSnapshot(t); err != nil {
+			return err
 		}
 		return s.Registry.Templates().Delete(ctx, name)
 	}))

@@ -48,18 +48,16 @@ func (s *Server) encryptRules(g token.Grant, e egressJSON) ([]actor.EgressHeader
 // replaceRules returns the limits that have rules in place of any earlier rules. The headers that
 // Torpor's own API has set stay, since E2B's knows nothing of them.
 func replaceRules(current, rules []actor.EgressHeader) (actor.Limits, error) {
-	kept := slices.DeleteFunc(slices.Clone(current), isRule)
+	kept := slices.DeleteFunc(slices.Clone(current), actor.EgressHeader.IsRule)
 	limits := actor.Limits{EgressHeaders: append(kept, rules...), SetsHeaders: true}
 	return limits, vault.CheckSize(limits.EgressHeaders)
 }
-
-func isRule(h actor.EgressHeader) bool { return h.Encrypted != "" }
 
 // describeRules names the hosts that have rules, and leaves out what the rules set.
 func describeRules(headers []actor.EgressHeader) map[string]any {
 	hosts := map[string]any{}
 	for _, h := range headers {
-		if isRule(h) {
+		if h.IsRule() {
 			hosts[h.Host] = []struct{}{{}}
 		}
 	}

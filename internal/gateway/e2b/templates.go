@@ -88,7 +88,7 @@ func (s *Server) visibleTo(ctx context.Context, g token.Grant, name string) (see
 	return func(t actor.Template) bool {
 		sharing, _ := sharings.Of(t) // A template whose sharing is damaged is private.
 		sameOwner := accounts.OfTemplate(t.Name).ID == accounts.Of(actor.ID(g.Name)).ID
-		return g.Sees(actor.ID(t.Name)) || !t.IsPrivate() && (sameOwner || sharing.Shared)
+		return g.SeesTemplate(t) || !t.IsPrivate() && (sameOwner || sharing.Shared)
 	}, err
 }
 

@@ -27,6 +27,14 @@ func (rt *Runtime) awaitTenant(ctx context.Context, id actor.ID) {
 	}
 }
 
+// ownerOf returns the tenant that owns an actor, or the zero one.
+func (rt *Runtime) ownerOf(id actor.ID) actor.Tenant {
+	if rt.TenantOf == nil {
+		return actor.Tenant{}
+	}
+	return rt.TenantOf(id)
+}
+
 // privilege keeps a guest privileged exactly while its limits ask for that, and its tenant is allowed it.
 // Every start of an actor passes through here, so no way of making one gets round its tenant.
 type privilege struct {

@@ -66,7 +66,7 @@ func (rt *Runtime) copyKept(ctx context.Context, r node.Rebase, disk *checkpoint
 		w.CloseWithError(err)
 		written <- err
 	}()
-	err = rt.Volumes.Extend(ctx, disk, size, tar, func(root *os.File) error { return checkNoLinkAbove(root, r.Keep) })
+	err = rt.Volumes.Extend(ctx, disk, size, tar, func(root *os.File) error { return checkNoLinkAbove(root, r.Keep) }, dropOldWorkdir)
 	tar.Close()
 	if unread := <-written; !errors.Is(unread, io.ErrClosedPipe) {
 		err = cmp.Or(unread, err)

@@ -94,12 +94,13 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	warmOnOtherBuild := image.Build() != "" && image.Build() != rt.NewestBuild()
 	spec := rec.Spec(t)
 	askedPrivilege := spec.Privileged
-	allowed := func() bool { return rt.TenantOf == nil || rt.TenantOf(rec.ID).MayBePrivileged() }
+	allowed := func() bool { return rt.ownerOf(rec.ID).MayBePrivileged() }
 	if askedPrivilege {
 		rt.awaitTenant(ctx, rec.ID)
 	}
-	spec.Privileged = askedPrivilege && allowed()
-	warmOtherwise := warmOnOtherBuild || image.Build() != "" && spec.Privileged != t.Privileged
+	owner := rt.ownerOf(rec.ID)
+	spec.Privileged = askedPrivilege && owner.MayBePrivileged()
+	warmOtherwise := warmOnOtherBuild || image.Build() != "" && t.StartOf(rec, owner).Build == ""
 	if isNewActor && warmOtherwise {
 		// A new actor boots its files instead, and so has every fix, and the privileges that are its due.
 		if err := image.ForgetMemory(); err != nil {

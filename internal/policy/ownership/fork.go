@@ -6,6 +6,9 @@ import "github.com/torpor-dev/torpor/internal/actor"
 type ForkPlan struct {
 	actor.ForkTargets
 	Spec actor.Spec // Spec is what the source runs with.
+	// Own is the own limits of each fork, and Inherited is as in its actor.Usage.
+	Own       actor.Limits
+	Inherited int64
 	// Root is the checkpoint that the targets start from, and Packs lists every pack that it names.
 	// Both are zero for forks of an actor that has no head.
 	Root  actor.Root

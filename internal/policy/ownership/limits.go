@@ -5,6 +5,7 @@ import "github.com/torpor-dev/torpor/internal/actor"
 // SetLimits changes an actor's own limits. If r is held, only its holder may take this step.
 // Old exits are forgotten, since the new limits may be what the guest lacked. So a split head gets one more try.
 func SetLimits(r actor.Record, change actor.LimitChange) (Step, error) {
+	r.Limits = r.LimitsAsAsked(change.Template)
 	limits, err := change.Apply(r.Limits)
 	if err != nil {
 		return Step{}, err
