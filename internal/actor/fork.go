@@ -58,11 +58,14 @@ type Origin struct {
 	Checkpoint Epoch
 	Rollbacks  uint64
 	// Pin names the pin that keeps the source's packs from being deleted, by the pack of the checkpoint's manifest. It is zero
-	// if no pin is needed.
+	// if no pin is needed. A rebase ends a fork's hold on it, and a rewind may then give the fork that of a snapshot.
 	Pin PackID
 	// Call is the ForkTargets.Mark of the call that made the copy.
 	Call uint64 `json:",omitempty"`
 }
+
+// HasFirstPin reports whether a fork still holds the pin that it began with. That keeps all that its own snapshots have inherited.
+func (r Record) HasFirstPin() bool { return r.Origin.Pin != PackID{} && r.Origin.Pin.Owner != r.UID }
 
 // Compare orders packs by owner, and one owner's by age.
 func (p PackID) Compare(q PackID) int {

@@ -21,6 +21,9 @@ type Reboot struct {
 	Timers []Timer `json:",omitzero"`
 	// Onto, unless it is zero, gives the actor another template.
 	Onto Onto `json:",omitzero"`
+	// Inherited is set if Rewind names packs of the actor's ancestors, which no pin of its own keeps since a rebase.
+	// The actor then takes the snapshot's pin, and this is its Usage.Inherited.
+	Inherited int64 `json:",omitempty"`
 }
 
 // Rewind is the checkpoint that a snapshot or a fallback keeps. Its Epoch is the number that it had as the actor's head.

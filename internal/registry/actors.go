@@ -198,12 +198,12 @@ func (as Actors) Delete(ctx context.Context, id actor.ID) (actor.Record, error) 
 
 // DeleteOnly is Delete, except that an actor with another uid counts as not found. A nil uid matches any.
 func (as Actors) DeleteOnly(ctx context.Context, id actor.ID, uid *actor.UID) (actor.Record, error) {
-	return as.deleteIf(ctx, id, uid, actor.EventDeleted, func(timerSet) error { return nil })
+	return as.deleteIf(ctx, id, uid, actor.EventDeleted, func(actor.Record, timerSet) error { return nil })
 }
 
 // deleteIf is DeleteOnly, but deletes nothing if check objects to the actor's timers.
 func (as Actors) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why actor.EventType,
-	check func(timerSet) error) (actor.Record, error) {
+	check func(actor.Record, timerSet) error) (actor.Record, error) {
 	resp, err := as.r.Read(ctx, kv.Get(schema.RecordKey(id)))
 	if err != nil {
 		return actor.Record{}, err
@@ -265,14 +265,14 @@ func (as Actors) deleteIf(ctx context.Context, id actor.ID, uid *actor.UID, why 
 }
 
 // deletionTxn returns the transaction that deletes all of an actor's keys, unless check objects
-// to its timers. If the transaction fails, it reads the actor's record and its tombstone.
+// to the record or its timers. If the transaction fails, it reads the actor's record and its tombstone.
 func (as Actors) deletionTxn(ctx context.Context, rec actor.Record, tombstoneValue []byte,
-	check func(timerSet) error) (*pb.TxnRequest, error) {
+	check func(actor.Record, timerSet) error) (*pb.TxnRequest, error) {
 	timers, timersRevision, err := as.r.readTimers(ctx, rec.UID)
 	if err != nil {
 		return nil, err
 	}
-	if err := check(timers); err != nil {
+	if err := check(rec, timers); err != nil {
 		return nil, err
 	}
 	sameWorkspace, workspaceOps, err := as.r.dropWorkspace(ctx, rec.ID)

@@ -35,7 +35,8 @@ func TestABusyActorStarvesNoOtherWrite(t *testing.T) {
 		t.Errorf("a change of timers: %v", err)
 	}
 	races = 0
-	if _, err := g.r.Actors().deleteIf(g.ctx, g.rec.ID, nil, actor.EventDeleted, func(timerSet) error { return deliver() }); err != nil {
+	meanwhile := func(actor.Record, timerSet) error { return deliver() }
+	if _, err := g.r.Actors().deleteIf(g.ctx, g.rec.ID, nil, actor.EventDeleted, meanwhile); err != nil {
 		t.Errorf("a deletion: %v", err)
 	}
 	equal(t, "the keys of precedence that are left", len(first(g.r.Page(g.ctx, schema.Prefixed(schema.PrecedencePrefix), 1))), 0)

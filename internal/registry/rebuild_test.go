@@ -176,7 +176,7 @@ func TestTheLargestDeletionFitsInAFullBatch(t *testing.T) {
 	}
 	rec.Holder = ann
 	rec.Origin.Pin = rootAt(rec.UID, 1, 0).Pack
-	batch := kv.Do(kv.Nested(must(r.Actors().deletionTxn(ctx, rec, nil, func(timerSet) error { return nil }))))
+	batch := kv.Do(kv.Nested(must(r.Actors().deletionTxn(ctx, rec, nil, func(actor.Record, timerSet) error { return nil }))))
 	for len(batch) <= kv.MaxBatch { // A batch ends with a read of the mark.
 		batch = append(batch, kv.Get(schema.MarkKey))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/registry/schema"
 )
@@ -59,4 +60,38 @@ func TestARetentionOutlivesARebuildUnlessAResumeMayBeLost(t *testing.T) {
 		want := !rules.mayLackChanges
 		equal(t, "whether it expires after "+name, []bool{expires, timers.Timers[0].Do == actor.DoDelete}, []bool{want, want})
 	}
+}
+
+func TestARetentionSparesASandboxThatTorporsOwnAPIUses(t *testing.T) {
+	r, ctx := start(t)
+	join(t, r, ann)
+	ends := time.Now().Add(-5 * time.Hour).Truncate(time.Second)
+	w := addWorkspace(ctx, r, Workspace{ID: "used", AutoPause: true, Ends: ends, ServiceEnds: time.Minute, Retention: time.Hour})
+	fire := func(at time.Time) (Moment, error) {
+		d, timer := claim(t, r, at)
+		_, err := r.Timers().DeleteActor(ctx, d, timer)
+		now, _, _ := r.Workspaces().Get(ctx, w.ID)
+		expires, _ := now.Expires()
+		return expires, err
+	}
+	saveAt := func(rec actor.Record, used time.Time) {
+		rec.Usage.LastUse = used.Unix()
+		head := actor.Head{Epoch: rec.Epoch, Root: rootAt(rec.UID, rec.Fence, 0)}
+		first(r.Steps().Apply(ctx, ownership.CommitAndRelease(rec, ownership.Checkpoint{Head: head, Seq: rec.Seq})))
+	}
+	wake := func() actor.Record {
+		return first(r.Steps().Apply(ctx, ownership.Activate(first(r.Actors().Get(ctx, w.ID)), ann)))
+	}
+
+	saveAt(wake(), ends.Add(30*time.Minute))
+	expires, err := fire(time.Now())
+	equal(t, "the outcome after a use", []any{err, expires.Wall.Sub(ends), expires.Service}, []any{ErrNotDue, 90 * time.Minute, 91 * time.Minute})
+
+	rec, woken := wake(), time.Now()
+	expires, err = fire(time.Now().Add(2 * time.Hour))
+	equal(t, "the outcome while it is awake", []any{err, expires.Wall.Before(woken.Add(time.Hour))}, []any{ErrNotDue, false})
+
+	saveAt(rec, woken)
+	_, err = fire(time.Now().Add(4 * time.Hour))
+	equal(t, "the outcome after a retention with no use", err, nil)
 }

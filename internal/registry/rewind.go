@@ -85,6 +85,9 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 		if err == nil {
 			to.Onto, err = fk.r.Templates().ontoForRewind(ctx, rec, t)
 		}
+		if err == nil {
+			to.Inherited, err = fk.inheritedAgain(ctx, rec, t)
+		}
 		if err != nil {
 			return to, nil, err
 		}

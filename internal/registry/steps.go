@@ -200,6 +200,10 @@ func stepTxn(s ownership.Step, value []byte, sealed LogKey) *pb.TxnRequest {
 	}
 	if s.Garbage != nil {
 		txn.Success = append(txn.Success, putGarbage(*s.Garbage, s.Record.Revision))
+		txn.Success = append(txn.Success, releasePin(actor.Origin{Pin: s.Garbage.Unpin}, uid)...)
+	}
+	if s.Rewind != nil && s.Rewind.Inherited > 0 { // The rewind's own hold has kept that pin until now.
+		txn.Success = append(txn.Success, holdPin(s.Record.Origin, uid)...)
 	}
 	if s.LostPage != nil {
 		txn.Success = append(txn.Success, kv.Put(schema.LostKey(uid, s.Record.LostPages-1), encodeLost(*s.LostPage)))

@@ -116,6 +116,9 @@ func (ts Tenants) Usage(ctx context.Context, t actor.Tenant) (actor.TenantUsage,
 			return report, err
 		}
 	}
+	if err := pins.bound(ctx, ts.r); err != nil {
+		return report, err
+	}
 	sum.Stored += templates.total()
 	sum.Inherited = pins.total()
 	report.UsageReport = sum.Report()

@@ -188,9 +188,12 @@ func (ts Timers) Postpone(ctx context.Context, d Due, t actor.Timer, next time.T
 
 // DeleteActor is Registry.Delete, in one step with a check that the actor still has t. The error may be ErrNotDue.
 func (ts Timers) DeleteActor(ctx context.Context, d Due, t actor.Timer) (actor.Record, error) {
-	return ts.r.Actors().deleteIf(ctx, d.ID, nil, actor.EventExpired, func(set timerSet) error {
+	return ts.r.Actors().deleteIf(ctx, d.ID, nil, actor.EventExpired, func(rec actor.Record, set timerSet) error {
 		if !slices.ContainsFunc(set.Timers, sameNonce(t)) {
 			return ErrNotDue
+		}
+		if t.Name == retentionTimer {
+			return ts.r.Workspaces().retainIfUsed(ctx, rec)
 		}
 		return nil
 	})

@@ -58,7 +58,7 @@ type Workspace struct {
 	Paused bool `json:",omitempty"`
 	// Retention, unless it is zero, is how long a pause may last before it is deleted. See retention.go.
 	Retention time.Duration `json:",omitempty"`
-	// RetainedFrom is when its user paused it, or last set Retention during a pause. It is zero while it runs.
+	// RetainedFrom is when its user paused it, or set Retention or used its actor during a pause. It is zero while it runs.
 	RetainedFrom Moment `json:",omitzero"`
 	// DropsMemory is set during such a pause if it was to keep no memory.
 	DropsMemory bool `json:",omitempty"`

@@ -1,6 +1,10 @@
 package ownership
 
-import "github.com/torpor-dev/torpor/internal/actor"
+import (
+	"cmp"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+)
 
 // ForkPlan is the part of a step that makes forks or a snapshot of the record's head.
 type ForkPlan struct {
@@ -41,4 +45,26 @@ func Fork(r actor.Record, plan ForkPlan) Step {
 		r.Lent = last
 	}
 	return Step{Record: r, Alive: r.Holder, ForkPlan: &plan}
+}
+
+// repinned has a fork hold only the pin that its new head needs, since a pin keeps even a deleted template's packs.
+// A rebased head names nothing of the fork's ancestors. One that a rewind brings back may name them again.
+func repinned(s Step, by actor.Reboot) Step {
+	r := &s.Record
+	var pin actor.PackID
+	switch toSnapshot := !by.Rewind.IsZero() && !by.ToFallback; {
+	case r.Origin.Source == actor.UID{}:
+		return s
+	case by.Rebases() && actor.WrittenFormat() >= 11: // A process of format 10 would rewind it, and take no pin.
+	case !toSnapshot || r.HasFirstPin():
+		return s
+	case by.Inherited > 0:
+		pin = by.Rewind.Root.Pack
+	}
+	if old := r.Origin.Pin; old != pin && old != (actor.PackID{}) {
+		s.Garbage = cmp.Or(s.Garbage, &actor.Garbage{Owner: r.UID})
+		s.Garbage.Unpin = old
+	}
+	r.Origin.Pin, r.Usage.Inherited = pin, by.Inherited
+	return s
 }

@@ -1346,6 +1346,7 @@ type Reboot struct {
 	Hold          []byte                 `protobuf:"bytes,5,opt,name=hold" json:"hold,omitempty"`
 	Timers        []*Timer               `protobuf:"bytes,6,rep,name=timers" json:"timers,omitempty"`
 	Onto          *Onto                  `protobuf:"bytes,7,opt,name=onto" json:"onto,omitempty"`
+	Inherited     int64                  `protobuf:"varint,13,opt,name=inherited" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1428,13 @@ func (x *Reboot) GetOnto() *Onto {
 		return x.Onto
 	}
 	return nil
+}
+
+func (x *Reboot) GetInherited() int64 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
 }
 
 type Onto struct {
@@ -5123,7 +5131,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x120\n" +
 	"\x06limits\x18\b \x01(\v2\x18.torpor.peer.LimitChangeR\x06limits\x12+\n" +
-	"\x06expiry\x18\t \x01(\v2\x13.torpor.peer.ExpiryR\x06expiry\"\xe9\x01\n" +
+	"\x06expiry\x18\t \x01(\v2\x13.torpor.peer.ExpiryR\x06expiry\"\x87\x02\n" +
 	"\x06Reboot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12+\n" +
@@ -5132,7 +5140,8 @@ const file_peer_proto_rawDesc = "" +
 	"toFallback\x12\x12\n" +
 	"\x04hold\x18\x05 \x01(\fR\x04hold\x12*\n" +
 	"\x06timers\x18\x06 \x03(\v2\x12.torpor.peer.TimerR\x06timers\x12%\n" +
-	"\x04onto\x18\a \x01(\v2\x11.torpor.peer.OntoR\x04onto\"\xa8\x01\n" +
+	"\x04onto\x18\a \x01(\v2\x11.torpor.peer.OntoR\x04onto\x12\x1c\n" +
+	"\tinherited\x18\r \x01(\x03R\tinherited\"\xa8\x01\n" +
 	"\x04Onto\x12\x1a\n" +
 	"\btemplate\x18\x01 \x01(\tR\btemplate\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\fR\x03uid\x12#\n" +
