@@ -192,6 +192,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [security-review](security-review.md): what a tenant, a guest and a stranger could still do.
 - [gvisor-filters](gvisor-filters.md): narrower filters in place of a newer gVisor.
 - [tenants](tenants.md): tenants, quotas and usage.
+- [own-limits](own-limits.md): own limits that refer to the template.
 - [security-left-open](security-left-open.md): the limits of security that were left as they are.
 
 ## Operating a cluster

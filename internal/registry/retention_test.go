@@ -85,7 +85,8 @@ func TestARetentionSparesASandboxThatTorporsOwnAPIUses(t *testing.T) {
 
 	saveAt(wake(), ends.Add(30*time.Minute))
 	expires, err := fire(time.Now())
-	equal(t, "the outcome after a use", []any{err, expires.Wall.Sub(ends), expires.Service}, []any{ErrNotDue, 90 * time.Minute, 91 * time.Minute})
+	equal(t, "the outcome after a use", []any{err, expires.Wall.Sub(ends), expires.Service},
+		[]any{ErrNotDue, 90 * time.Minute, 91 * time.Minute})
 
 	rec, woken := wake(), time.Now()
 	expires, err = fire(time.Now().Add(2 * time.Hour))

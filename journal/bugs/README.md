@@ -105,6 +105,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
+- [DSG-7](DSG-7.md): A rebased E2B sandbox still reached its old template's hosts.
+- [DSG-8](DSG-8.md): Retention deleted a sandbox that was in use.
+- [DSG-13](DSG-13.md): A tenant's rewind brought back memory and a host that an admin had withdrawn.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
@@ -211,6 +214,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-51](KE-51.md): One held load could stop all of a guest's threads.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
+- [KJ-23](KJ-23.md): A token for the prefix `bob-` got the memory of actor `bob` once that was rebased.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
 - [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
 - [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
@@ -543,6 +547,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
 - [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.
 - [NEW-1311](NEW-1311.md): A request was interrupted if its kept connection expired while its id was being spent.
+- [OPN-1](OPN-1.md): A rebased E2B sandbox that had `envs` ran its commands in the old template's folder.
+- [OPN-3](OPN-3.md): A tenant that was never allowed the privilege got a guest that had booted with it.
+- [OPN-4](OPN-4.md): An actor that was created privileged could not mount once it was back as it was created.
+- [OPN-7](OPN-7.md): A rewind to a snapshot from before format 10 gave a rebased actor the wrong template.
 - [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
 - [OPR-2](OPR-2.md): A token from after the backup worked in the restored cluster, and could not be revoked.
 - [OPR-3](OPR-3.md): One rotten bit cost a whole pack in a growth, a backup or a restore.
@@ -582,6 +590,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PBL-9](PBL-9.md): `COPY --chown=1200` gave the group of that account, and not 1200.
 - [PBL-10](PBL-10.md): An E2B build kept `${NAME:-DEFAULT}` and unset names as text.
 - [PBL-8](PBL-8.md): `Secret.fill` threw for a secret that had just been made.
+- [PBR-7](PBR-7.md): After a rebase, an E2B sandbox with `envs` kept its old template's working folder.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [PRV-1](PRV-1.md): A guest that booted just after its tenant was allowed the privilege did not get it.
 - [PRV-2](PRV-2.md): A file on a mounted bucket stayed empty if an exit had closed it.
@@ -754,6 +763,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
 - [STS-1](STS-1.md): After a cut, a node took a new lease at once, and then held requests for up to 19 s.
 - [STS-2](STS-2.md): A node that had lost only the store went on taking wakes.
+- [SUS-1](SUS-1.md): Each fork of a fork added its ancestors' bytes to a tenant's usage.
+- [SUS-2](SUS-2.md): By a rebase, a tenant ran its own commands with an admin's secret.
+- [SUS-3](SUS-3.md): Rebased forks kept deleted templates in the store, and no quota counted them.
 - [SWM-1](SWM-1.md): A guest that was parked with no image was loaded again at once.
 - [SWM-2](SWM-2.md): A heavy wake waited behind a background fill.
 - [SWM-3](SWM-3.md): Sweeps began however far a node was past its bound.

@@ -30,13 +30,14 @@ func TestARebasedE2BSandboxHasItsNewTemplatesHostsAndFolder(t *testing.T) {
 	var box struct{ SandboxID string }
 	rig.Check(t, json.Unmarshal([]byte(created), &box))
 	id := box.SandboxID
-	hosts := func() string { return fmt.Sprint(*s.show(id).AllowEgress) }
+	hosts := func() string { return fmt.Sprint(s.show(id).AllowEgress) }
 
 	rebased, err := s.api.Rebase(t.Context(), id, next, "/tmp")
 	rig.Check(t, err)
 	rig.Equal(t, "its hosts", hosts(), "[192.0.2.2 e2b-deny=192.0.2.9]")
-	s.torpor("actor", "exec", id, "--wait", "3m", "--", "true") // This one is told of the reboot.
-	rig.Equal(t, "its variable and its folder", s.torpor("actor", "exec", id, "--wait", "3m", "--", "sh", "-c", "echo $OWN $PWD"), "own /etc\n")
+	run := func(script string) string { return s.torpor("actor", "exec", id, "--wait", "3m", "--", "sh", "-c", script) }
+	run("true") // This one is told of the reboot.
+	rig.Equal(t, "its variable and its folder", run("echo $OWN $PWD"), "own /etc\n")
 
 	status, _ := s.e2b("PUT", "/sandboxes/"+id+"/network", `{"denyOut": ["192.0.2.8"]}`)
 	rig.Equal(t, "the status of an update", status, http.StatusNoContent)
