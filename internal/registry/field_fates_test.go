@@ -98,7 +98,8 @@ func TestAForkAnExportAndARewindHaveDecidedOnEveryFieldOfARecord(t *testing.T) {
 	} {
 		for name, value := range fields {
 			keepers, decided := keptBy[name]
-			if kept := reflect.DeepEqual(after[name], value); !decided {
+			kept := reflect.DeepEqual(after[name], value)
+			if !decided {
 				t.Errorf("decide whether each %s keeps %s, and list that in keptBy. For now that is %v", operation, name, kept)
 			} else if kept != strings.Contains(keepers, operation) {
 				t.Errorf("the %s turns %s from %v into %v, against keptBy", operation, name, value, after[name])
