@@ -21,6 +21,9 @@ type Reboot struct {
 	Timers []Timer `json:",omitzero"`
 	// Onto, unless it is zero, gives the actor another template.
 	Onto Onto `json:",omitzero"`
+	// Inherited is set if Rewind names packs of the actor's ancestors, which no pin of its own keeps since a rebase.
+	// The actor then takes the snapshot's pin, and this is its Usage.Inherited.
+	Inherited int64 `json:",omitempty"`
 }
 
 // Rewind is the checkpoint that a snapshot or a fallback keeps. Its Epoch is the number that it had as the actor's head.
@@ -68,4 +71,15 @@ func (r Record) Build(t Template) string {
 // that of a boot, or of an idle guest agent between two steps of a build. So nothing is lost if an actor boots its files instead.
 func (t Template) HoldsAnActor() bool {
 	return (t.HasRun || t.Root.Pack.Fence != TemplateFence) && !IsBuilders(t.Name)
+}
+
+// StartOf returns t as an actor of owner's starts from it while it has no head. Without a Build, the actor gets only the files.
+// A guest keeps what its boot has let it open, and lacks what that has withheld. So it gets warm memory only if its own boot would
+// have had the same privilege.
+func (t Template) StartOf(r Record, owner Tenant) Template {
+	privileged := r.Spec(t).Privileged && owner.MayBePrivileged()
+	if privileged != t.Privileged && !t.HoldsAnActor() {
+		t.Build, t.Lasting = "", 0
+	}
+	return t
 }
