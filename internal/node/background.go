@@ -144,7 +144,7 @@ func (inc *incarnation) needsWakeTimer(v view) bool {
 func (a *localActor) setWakeTimer() {
 	n := a.node
 	rec := a.inc.rec
-	if !rec.Background {
+	if rewound := a.inc.halted && rec.Head.Build != ""; !rec.Background || rewound { // A rewind's own step has made the timer due.
 		return
 	}
 	at := a.inc.wakeAt

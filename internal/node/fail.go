@@ -62,6 +62,8 @@ func (a *localActor) fail(cause error) {
 	}
 	if errors.Is(cause, actor.ErrFenced) {
 		a.reportSpent()
+	} else if inc.trial != nil {
+		a.takeUsed()
 	}
 	inc.rec = a.recordAtCrash()
 	a.discard()
@@ -83,11 +85,16 @@ func (a *localActor) fail(cause error) {
 // recordCrash gives the actor up in the registry, with the reason and the end of the guest's output.
 func (inc *incarnation) recordCrash(cause error) {
 	n := inc.node
-	n.cfg.Metrics.Crashes.Inc()
+	refusesRebase := inc.trial != nil // The actor's own guest has neither run nor failed.
+	if !refusesRebase {
+		n.cfg.Metrics.Crashes.Inc()
+	}
 	shortCause := fmt.Sprintf("%.200s", cause)
 	step := ownership.Abandon(inc.rec)
 	end := timeline.Failed
 	switch {
+	case refusesRebase:
+		step.Record.GaveWay = inc.committed.GaveWay
 	case errors.Is(cause, actor.ErrUnrestorable):
 		step = ownership.FailRestore(inc.rec, shortCause, time.Now())
 	case errors.Is(cause, actor.ErrExited), errors.Is(cause, actor.ErrOutOfMemory):
@@ -97,13 +104,16 @@ func (inc *incarnation) recordCrash(cause error) {
 	case inc.instance == nil: // The guest never started, so one that had given way has yet to come back.
 		step.Record.GaveWay = inc.committed.GaveWay
 	}
-	if inc.instance != nil || end == timeline.Crashed || step.Record.Exits.Unrestorable {
+	if inc.instance != nil && !refusesRebase || end == timeline.Crashed || step.Record.Exits.Unrestorable {
 		step.Record.Hold = actor.Hold{} // A guest that fails is not woken again and again with no request.
 	}
 	step = timeline.Abandoned(inc.rec, step, end, fmt.Sprint(cause), time.Now())
 	step.CrashOutput = inc.crashOutput()
 	// An error means that another node has made this step, or will once this node's lease is gone.
-	_, _, err := n.cfg.Registry.Apply(n.ctx, step)
+	rec, _, err := n.cfg.Registry.Apply(n.ctx, step)
+	if err == nil && refusesRebase {
+		n.afterRefusedRebase(rec)
+	}
 	if err == nil && inc.rec.Unsaved {
 		n.cfg.Metrics.Rollbacks.Inc()
 		n.cfg.Metrics.Recent.NoteRollback(actor.Rollback{ID: inc.rec.ID, Node: n.cfg.Self.Node, At: time.Now(), Cause: shortCause})

@@ -87,6 +87,9 @@ func (a *localActor) setLimits(req *queuedRequest) error {
 
 // applyLimits gives the instance the limits in the actor's record.
 func (a *localActor) applyLimits() error {
+	if a.inc.trial != nil {
+		a.inc.trial.follow(a.inc.rec)
+	}
 	limits := a.inc.spec.Limits().With(a.inc.rec.Limits)
 	return a.interruptibly(func() error { return a.instance.SetLimits(limits) })
 }

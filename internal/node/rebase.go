@@ -4,23 +4,35 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
+	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
 // A rebase is a reboot that gives the actor another template. Unlike any other, it loses nothing until it has been proved:
 //
+//  0. It waits for its turn, and is refused if its snapshot could not be made. The actor goes on meanwhile.
 //  1. An actor that is awake is saved and released, as by a pause. Its head then has all its work.
 //  2. A halted incarnation begins, and keeps requests out.
-//  3. That one's save makes the new checkpoint from the template and the head, and boots a copy of it.
+//  3. That one's save makes the new checkpoint from the template and the head, and boots a Trial on it.
 //  4. One step commits it, changes the template, and makes a snapshot of the old head.
 //
-// Whatever fails before step 4 ends an incarnation that has done no work, so the actor goes on from its head with no rollback.
+// Whatever fails before step 4 ends an incarnation that has done no work, so the actor goes on from its head, and with its hold.
 
-// mostRebaseGrace bounds the time that answers in progress get before step 1. They get half of the rebase's wait. It is a judgement.
-const mostRebaseGrace = 30 * time.Second
+// These times are judgements.
+const (
+	// mostRebaseGrace bounds the time that answers in progress get before step 1. They get half of the rebase's wait.
+	mostRebaseGrace = 30 * time.Second
+	// Step 3 is given up once it has made no progress for rebasePatience, or for unattendedPatience if its client has gone.
+	rebasePatience     = time.Minute
+	unattendedPatience = 10 * time.Second
+)
+
+var errRebaseStalled = actor.Errorf(actor.NotDelivered, "its files could not be read or saved: see `torpor store check`")
 
 // Rebaser is a Runtime that can give an actor another template.
 type Rebaser interface {
@@ -36,18 +48,54 @@ type Rebase struct {
 	From, To      actor.Template
 	Keep          []string
 	Lent          actor.PackID
-	// Gate confirms the outbound traffic of the trial.
-	Gate Gate
+	Trial         *Trial
+}
+
+// admitRebase is step 0. It runs in the request's own goroutine, and returns the function that ends the turn.
+func (n *Node) admitRebase(req *queuedRequest) (endTurn func(), err error) {
+	if _, can := n.cfg.Runtime.(Rebaser); !can {
+		return nil, actor.Errorf(actor.Conflict, "this node has no sandboxes, so it cannot change an actor's template")
+	}
+	waiting, stop := context.WithCancel(req.ctx)
+	var reporting sync.WaitGroup
+	defer reporting.Wait()
+	defer stop()
+	reporting.Go(func() {
+		for req.emit(peer.Event{Stage: peer.Delivered}) == nil && wait.Sleep(waiting, progressEvery) == nil {
+		}
+	})
+	planning, cancel := context.WithDeadline(req.ctx, req.deadline)
+	defer cancel()
+	if _, err := n.planSnapshot(planning, req.Record, req.Reboot); actor.CodeOf(err) != "" {
+		return nil, stays(err)
+	}
+	began := time.Now()
+	endTurn, err = n.rebases.take(req.ctx, n.tenantOf(req.Record.ID).Name)
+	waited := time.Since(began) // The requests in progress lose none of their time by that.
+	req.queued = req.queued.Add(waited)
+	req.deadline = req.deadline.Add(waited)
+	return endTurn, stays(err)
+}
+
+func (n *Node) planSnapshot(ctx context.Context, rec actor.Record, by actor.Reboot) (ownership.Step, error) {
+	return n.cfg.PlanFork(ctx, rec, actor.ForkTargets{Snapshot: by.Onto.Snapshot, Call: by.Key})
 }
 
 // awaitSleep is step 1. The actor is leaving, so other actions save and release it. It returns false while it waits for those.
+// Like a pause, it cuts nothing until each earlier request has begun its response, unless that may be a long poll.
 func (rb *reboot) awaitSleep(v view) bool {
 	a := rb.local
 	saveErr := a.inc.progress.Err
-	if rb.ctx.Err() != nil || saveErr != nil && v.ReachedOrSetAlarm(rb.deadline) {
-		rb.refuse(notPaused(cmp.Or(saveErr, rb.ctx.Err())))
+	switch {
+	case rb.ctx.Err() != nil || saveErr != nil && v.ReachedOrSetAlarm(rb.deadline):
+		rb.giveUp(notPaused(cmp.Or(saveErr, rb.ctx.Err())))
 		a.keepRunning = a.state == frozen && (saveErr != nil || v.Busy())
 		return true
+	case v.OwesResponse() && v.ReachedOrSetAlarm(rb.deadline):
+		rb.giveUp(stays(actor.Errorf(actor.NotDelivered, "it was busy with an earlier request")))
+		return true
+	case v.OwesResponse():
+		return false
 	}
 	grace := min(rb.deadline.Sub(rb.queued)/2, mostRebaseGrace)
 	if (v.open > 0 || v.Calls.InUse > 0) && v.ReachedOrSetAlarm(rb.queued.Add(grace)) {
@@ -62,7 +110,7 @@ func (rb *reboot) goOnFrom(released actor.Record) bool {
 	n := rb.local.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.closingLocked() || n.drain.active() {
+	if n.declinesLocked() != nil {
 		return false
 	}
 	rb.from = released
@@ -74,14 +122,18 @@ type rebasingCut struct {
 	RewindableCut
 	reboot *reboot
 	rec    actor.Record
+	trial  *Trial
 }
 
 func (c rebasingCut) Save(ctx context.Context, _ actor.Fence, _ actor.PackID) (actor.Root, []actor.PackID, error) {
-	cfg := &c.reboot.local.node.cfg
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go c.reboot.endIfStalled(ctx, end)
+	n := c.reboot.local.node
+	cfg := &n.cfg
 	by := c.reboot.Reboot
-	r := Rebase{Before: c.rec, After: by.Onto.Apply(c.rec), Keep: by.Onto.Keep}
-	r.Gate = func(ctx context.Context) error { return cfg.Registry.Confirm(ctx, c.rec) }
-	snapshot, err := cfg.PlanFork(ctx, c.rec, actor.ForkTargets{Snapshot: by.Onto.Snapshot, Call: by.Key})
+	r := Rebase{Before: c.rec, After: by.Onto.Apply(c.rec), Keep: by.Onto.Keep, Trial: c.trial}
+	snapshot, err := n.planSnapshot(ctx, c.rec, by)
 	if err == nil {
 		r.From, err = cfg.Registry.TemplateOf(ctx, r.Before)
 	}
@@ -93,12 +145,36 @@ func (c rebasingCut) Save(ctx context.Context, _ actor.Fence, _ actor.PackID) (a
 	if err == nil {
 		r.Lent = snapshot.Record.Lent
 		c.reboot.snapshot = *snapshot.ForkPlan
+		c.trial.template = r.To
 		root, dropped, err = cfg.Runtime.(Rebaser).SaveRebased(ctx, c.RewindableCut, r)
+	}
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return root, dropped, stays(err)
 }
 
-// stays turns the failure of step 3 into the client's error, unless another try may do better.
+// endIfStalled ends step 3 if it stops making progress, since the actor serves nothing and takes no other reboot meanwhile.
+func (rb *reboot) endIfStalled(ctx context.Context, end context.CancelCauseFunc) {
+	count, movedAt := rb.local.uploaded.Load(), time.Now()
+	for wait.Sleep(ctx, time.Second) == nil {
+		if now := rb.local.uploaded.Load(); now != count {
+			count, movedAt = now, time.Now()
+		}
+		if stalled := time.Since(movedAt); stalled > rebasePatience || stalled > unattendedPatience && rb.ctx.Err() != nil {
+			end(errRebaseStalled)
+		}
+	}
+}
+
+// afterRefusedRebase has an actor that works in the background woken. rec is the record that the refusal has left.
+func (n *Node) afterRefusedRebase(rec actor.Record) {
+	if rec.Background {
+		n.work.Go(func() { _ = n.cfg.Registry.SetWakeTimer(n.ctx, rec, time.Now()) }) // If this fails, an earlier timer stands.
+	}
+}
+
+// stays turns the failure of a rebase into the client's error, unless another try may do better.
 func stays(err error) error {
 	refusal, isFinal := errors.AsType[*actor.Error](err)
 	switch {

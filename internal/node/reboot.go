@@ -42,6 +42,8 @@ type reboot struct {
 	from actor.Record
 	// snapshot keeps the head that a rebase replaces. It is set once the rebase's save has ended.
 	snapshot ownership.ForkPlan
+	// endTurn lets the node's next rebase begin.
+	endTurn func()
 }
 
 // Fence returns that of the incarnation which the reboot is for.
@@ -58,34 +60,44 @@ func (n *Node) serveReboot(req *queuedRequest) error {
 	if err := n.checkSeries(req.ctx, req); err != nil {
 		return err
 	}
-	if _, can := n.cfg.Runtime.(Rebaser); req.Reboot.Rebases() && !can {
-		return actor.Errorf(actor.Conflict, "this node has no sandboxes, so it cannot change an actor's template")
+	endTurn := func() {}
+	if req.Reboot.Rebases() {
+		var err error
+		if endTurn, err = n.admitRebase(req); err != nil {
+			return err
+		}
 	}
-	rb, err := n.acceptReboot(req)
+	rb, err := n.acceptReboot(req, endTurn)
 	if err != nil {
+		endTurn()
 		return err
 	}
-	return rb.await(rb.refusedByStore)
+	err = rb.await(rb.refusedByStore)
+	if req.Reboot.Rebases() { // The actor's goroutine may be stuck in step 1, and the way out of that is another reboot.
+		rb.giveUp(err)
+	}
+	return err
 }
 
 // acceptReboot hands a reboot to its actor, and interrupts whatever could keep the actor's goroutine from seeing it.
-func (n *Node) acceptReboot(req *queuedRequest) (*reboot, error) {
+func (n *Node) acceptReboot(req *queuedRequest, endTurn func()) (*reboot, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a := n.actors[req.Record.UID]
+	// A reboot is a way out for a stop or a drain that waits for an actor's guest, or for its start.
+	isHere := a != nil && (a.published != nil || a.starting.fence == req.Fence())
+	if err := n.declinesLocked(); err != nil && !isHere {
+		return nil, err
+	}
 	switch {
-	case n.closingLocked() && (a == nil || a.published == nil): // A reboot is a way out for a stop that waits for this actor.
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailStopping}
 	case req.ctx.Err() != nil:
 		return nil, req.ctx.Err()
-	case a == nil && n.drain.active():
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: detailDraining}
 	case a == nil:
 		a = n.addActorLocked(req.Record)
 	case a.reboot != nil:
 		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: a.withSaveErrLocked("an earlier reboot was still being saved")}
 	}
-	rb := &reboot{saveRequest: newSaveRequest(a, req), from: req.Record}
+	rb := &reboot{saveRequest: newSaveRequest(a, req), from: req.Record, endTurn: endTurn}
 	a.reboot = rb
 	if a.starting.fence == rb.Fence() {
 		a.starting.cancel()
@@ -119,13 +131,24 @@ func (rb *reboot) decide() bool {
 	if rb.decided.Load() == 0 {
 		n := rb.local.node
 		err := n.checkSeriesBy(n.ctx, rb.Series, time.Now().Add(recheckTimeout))
-		if err == nil {
-			rb.decided.CompareAndSwap(0, toHalt)
-		} else if rb.decided.CompareAndSwap(0, toRefuse) {
-			rb.refuse(err)
+		if err != nil {
+			rb.giveUp(err)
 		}
 	}
+	return rb.claimHalt()
+}
+
+// claimHalt decides that the instance is to be halted, and returns false if the reboot has been refused.
+func (rb *reboot) claimHalt() bool {
+	rb.decided.CompareAndSwap(0, toHalt)
 	return rb.decided.Load() == toHalt
+}
+
+// giveUp refuses the reboot, unless its halt has been decided.
+func (rb *reboot) giveUp(err error) {
+	if rb.decided.CompareAndSwap(0, toRefuse) {
+		rb.refuse(err)
+	}
 }
 
 // refusedByStore returns the answer for a reboot whose wait is over while the store refuses its saves. Otherwise it returns nil.
@@ -154,6 +177,8 @@ func (rb *reboot) step(v view) bool {
 		rb.refuse(&peer.TurnedBack{Reason: peer.Stale, Detail: detailMoved})
 	case rb.Fence() > inc.rec.Fence:
 		a.fail(actor.ErrFenced)
+	case inc.halted && !inc.rec.Unsaved && a.node.CutOff().Store: // The head has all the work, so another node can begin again.
+		a.fail(errors.New(CutOff{Store: true}.Detail()))
 	case inc.halted:
 		rb.overran.Store(false) // From here on, only the save's progress keeps the router waiting.
 		return false
@@ -189,6 +214,9 @@ func (rb *reboot) callOff() {
 // activateHalted begins an incarnation for an actor that is asleep. It needs no worker, since its instance runs nothing.
 func (rb *reboot) activateHalted() {
 	a := rb.local
+	if !rb.claimHalt() {
+		return
+	}
 	a.discard() // A frozen instance is only a cache.
 	err := a.activate(rb.from, new(wakeReport), rb.span)
 	switch {
@@ -206,10 +234,7 @@ func (rb *reboot) activateHalted() {
 // startsHalted reports whether the instance of a fence is to be halted from its start, because a reboot has been accepted for it.
 func (a *localActor) startsHalted(fence actor.Fence) bool {
 	rb := a.rebootFor(fence)
-	if rb != nil {
-		rb.decided.Store(toHalt)
-	}
-	return rb != nil
+	return rb != nil && rb.claimHalt()
 }
 
 // halt ends the guest's processes, and with them its requests, streams and hold.
@@ -227,16 +252,19 @@ func (rb *reboot) halt() {
 	rb.decided.Store(toHalt)
 	a.instance.Halt()
 	a.noteHalted()
+	if rb.Reboot.Rebases() {
+		inc.trial = newTrial(inc, rb.Reboot.Onto)
+	}
 }
 
 // commitStep returns the step that completes the reboot. If the head holds all of the actor's work, the halt has cost nothing yet,
-// so the step is made only while the reboot's series lasts.
+// so the step is made only while the reboot's series lasts. That is always so for a rebase.
 func (rb *reboot) commitStep(rec actor.Record, c ownership.Checkpoint) ownership.Step {
 	step := ownership.Reboot(rec, c, rb.Reboot)
 	if rb.Reboot.Rebases() {
 		step = rb.rebaseStep(rec, c)
 	}
-	if !rec.Unsaved {
+	if !rec.Unsaved || rb.Reboot.Rebases() {
 		step.Series = rb.Series
 	}
 	return step
@@ -274,6 +302,7 @@ func (rb *reboot) end(rec actor.Record, err error) {
 	defer a.node.mu.Unlock()
 	if a.reboot == rb {
 		rb.complete(rec, err)
+		rb.endTurn()
 		a.reboot = nil
 		a.notify()
 	}

@@ -36,7 +36,7 @@ func (a *localActor) rewindIfAsked(s *save) {
 	switch rb := a.rebootFor(a.inc.activated.Fence); {
 	case rb == nil:
 	case rb.Reboot.Rebases():
-		s.cut = rebasingCut{s.cut.(RewindableCut), rb, a.inc.rec}
+		s.cut = rebasingCut{s.cut.(RewindableCut), rb, a.inc.rec, a.inc.trial}
 	case !rb.Reboot.Rewind.IsZero():
 		s.cut = rewindingCut{s.cut.(RewindableCut), rb.Reboot.Rewind, s, a.inc.rec, a.node.cfg.Registry}
 		s.checkpoint.Fallbacks = ownership.FallbacksAfter(a.inc.rec, rb.Reboot)

@@ -35,6 +35,9 @@ func (a *localActor) takeUsed() {
 	if counting, ok := a.instance.(CountingInstance); ok {
 		a.inc.rec.Usage = a.inc.rec.Usage.Plus(counting.Used())
 	}
+	if a.inc.trial != nil {
+		a.inc.rec.Usage = a.inc.rec.Usage.Plus(a.inc.trial.takeUsed())
+	}
 }
 
 // spentWithin bounds the wait for the registry to take a deleted actor's last usage. It is a judgement.

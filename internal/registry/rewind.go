@@ -162,6 +162,9 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		set.remove(undoneBy(rec.Lost))
 		set.remove(func(t actor.Timer) bool { return t.Epoch > s.Rewind.Rewind.Epoch })
 	}
+	if rec.Background && rec.Head.Build != "" { // The processes that come back may have work to do.
+		set.setWake(time.Now())
+	}
 	txn.Compare = append(txn.Compare, kv.Unchanged(schema.TimersKey(rec.UID), kv.One(resp, 0).GetModRevision()))
 	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling), pages)
 	txn.Success = append(txn.Success, kv.Folded(ops)...)

@@ -20,13 +20,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-// A trial has no worker, and the node does not count its memory. So few run at once, and the wait for a turn, in which
-// the actor answers nothing, has a limit. Both are judgements.
-const (
-	trialsAtOnce  = 2
-	mostTrialWait = time.Minute
-)
-
 var _ node.Rebaser = (*Runtime)(nil)
 
 // SaveRebased implements node.Rebaser.
@@ -34,12 +27,11 @@ func (rt *Runtime) SaveRebased(ctx context.Context, halted node.Cut, r node.Reba
 	c := halted.(cut)
 	c.Lent = r.Lent
 	spec := r.After.SnapshotSpec(r.To)
-	saved, err := c.Cut.SaveRebased(ctx, r.Before.Fence, r.To.Root, func(disk *checkpoint.Space) error {
-		return rt.copyKept(ctx, r, disk, spec.Disk)
-	})
-	if err == nil {
-		err = rt.tryBoot(ctx, r, saved.Root, spec)
+	copyKept := func(disk *checkpoint.Space) error { return rt.copyKept(ctx, r, disk, spec.Disk) }
+	try := func(image *checkpoint.Image, root actor.Root, keep func(*checkpoint.Cut) error) error {
+		return rt.try(ctx, r, image, root, keep)
 	}
+	saved, err := c.Cut.SaveRebased(ctx, r.Before.Fence, r.To.Root, copyKept, try)
 	return saved.Root, saved.Dropped, err
 }
 
@@ -102,51 +94,47 @@ func (w progressWriter) Write(p []byte) (int, error) {
 	return w.Writer.Write(p)
 }
 
-// tryBoot returns nil once the command of spec has listened, on a copy of a checkpoint's files. The copy is thrown away.
-func (rt *Runtime) tryBoot(ctx context.Context, r node.Rebase, root actor.Root, spec actor.Spec) error {
-	ctx, stop := context.WithCancel(ctx)
+// try returns nil once the guest of a trial has passed. It takes over image, and calls keep if that guest's files must be kept.
+func (rt *Runtime) try(ctx context.Context, r node.Rebase, image *checkpoint.Image, root actor.Root, keep func(*checkpoint.Cut) error) error {
+	booting, stop := context.WithTimeout(ctx, maxBootTimeout)
 	defer stop()
 	go func() { // A boot has limits of its own.
-		for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+		for wait.Sleep(booting, 100*time.Millisecond) == nil {
 			wait.NoteProgress(ctx)
 		}
 	}()
-	if err := rt.awaitTrialTurn(ctx); err != nil {
-		return err
+	output := new(guestlog.Buffer)
+	failed := func(err error) error {
+		return cmp.Or(ctx.Err(), error(actor.Errorf(actor.Conflict, "the command did not start on the new files: %v%s", err, lastOutput(output))))
 	}
-	defer rt.endTrialTurn()
-	ctx, cancel := context.WithTimeout(ctx, maxBootTimeout)
-	defer cancel()
-	image, err := rt.Engine.Open(ctx, r.Before.UID, root)
+	guest, err := r.Trial.Boot(root, func(rec actor.Record, gate node.Gate) (node.Instance, error) {
+		return rt.startOpened(booting, image, output, rec, r.To, startOptions{gate: gate})
+	})
+	if err != nil {
+		return failed(err)
+	}
+	go func() {
+		select {
+		case <-r.Trial.Held():
+			stop()
+		case <-booting.Done():
+		}
+	}()
+	err = awaitListening(booting, guest.(*instance))
+	wasHeld := errors.Is(err, context.Canceled) && ctx.Err() == nil
+	stop()
+	shown := r.Trial.End()
+	if err != nil && !wasHeld {
+		guest.Close() // This waits for the last of the guest's output.
+		return failed(err)
+	}
+	defer guest.Close()
+	if !shown {
+		return nil
+	}
+	files, err := guest.Cut()
 	if err != nil {
 		return err
 	}
-	if spec.Privileged && rt.TenantOf != nil {
-		rt.awaitTenant(ctx, r.Before.ID)
-		spec.Privileged = rt.TenantOf(r.Before.ID).MayBePrivileged()
-	}
-	output := new(guestlog.Buffer)
-	inst, err := rt.start(ctx, image, spec, output, startOptions{gate: r.Gate})
-	if err == nil {
-		err = awaitListening(ctx, inst)
-		inst.Close() // This waits for the last of the guest's output.
-	}
-	if err == nil || ctx.Err() == context.Canceled {
-		return ctx.Err()
-	}
-	return actor.Errorf(actor.Conflict, "the command did not start on the new files: %v%s", err, lastOutput(output))
+	return keep(files.(cut).Cut)
 }
-
-func (rt *Runtime) awaitTrialTurn(ctx context.Context) error {
-	rt.trialsOnce.Do(func() { rt.trials = make(chan struct{}, trialsAtOnce) })
-	select {
-	case rt.trials <- struct{}{}:
-		return nil
-	case <-time.After(mostTrialWait):
-		return actor.Errorf(actor.Overloaded, "its node is trying other actors' new templates: try again")
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (rt *Runtime) endTrialTurn() { <-rt.trials }

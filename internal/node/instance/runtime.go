@@ -59,8 +59,6 @@ type Runtime struct {
 	Loans lending.Pool
 
 	processors cgroup.BusyMeter
-	trials     chan struct{} // trials has a value for each trial of a rebase that is running.
-	trialsOnce sync.Once
 }
 
 // Start implements node.Runtime.
@@ -90,6 +88,16 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", what, err)
 	}
+	inst, err := rt.startOpened(ctx, image, new(guestlog.Buffer), rec, t, opts)
+	if err != nil {
+		return nil, fmt.Errorf("start from %s: %w", what, err)
+	}
+	return inst, nil
+}
+
+// startOpened starts any guest of an actor, on an image that it takes over.
+func (rt *Runtime) startOpened(ctx context.Context, image *checkpoint.Image, output *guestlog.Buffer, rec actor.Record, t actor.Template,
+	opts startOptions) (node.Instance, error) {
 	isNewActor := rec.Head.Root.IsZero() && !t.HoldsAnActor()
 	warmOnOtherBuild := image.Build() != "" && image.Build() != rt.NewestBuild()
 	spec := rec.Spec(t)
@@ -107,7 +115,6 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 			return nil, err
 		}
 	}
-	output := new(guestlog.Buffer)
 	output.SetFence(rec.Fence + 1)
 	opts.lineage = lineage{rec.UID, rec.Rollbacks}
 	opts.rescue = len(rec.Command) > 0
@@ -121,7 +128,7 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 		err = inst.catchUp(thaws)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("start from %s: %w", what, err)
+		return nil, err
 	}
 	inst.privilege = &privilege{allowed: allowed, given: spec.Privileged}
 	_ = inst.privilege.ask(inst.sandbox, askedPrivilege) // That fails only for a sandbox that has ended, which the node finds out.

@@ -56,7 +56,7 @@ func (f *Facts) mayStepAside() bool {
 		return false
 	}
 	// A drain or a stop waits for each response to begin. This guest's may depend on another guest that needs its RAM.
-	mustAnswerFirst := f.Closing && f.Inc.AwaitingResponse && !f.Rebooting
+	mustAnswerFirst := f.Closing && f.Inc.AwaitingResponse && !f.Halting
 	return !f.Leaving() || mustAnswerFirst
 }
 

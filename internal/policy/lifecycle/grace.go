@@ -56,7 +56,7 @@ func (t *Turns) StoppedWhileBlocked() bool {
 
 // inGrace reports whether the guest must still run on. One that has been set aside cannot, until it has been saved and lowered.
 func (f *Facts) inGrace(g Grace) bool {
-	if !g.Open() || !f.Awake() || f.Turns.StoppedWhileBlocked() || f.isAside() || f.Rebooting {
+	if !g.Open() || !f.Awake() || f.Turns.StoppedWhileBlocked() || f.isAside() || f.Halting {
 		return false
 	}
 	return !f.ReachedOrSetAlarm(g.began.Add(longestGrace))

@@ -158,5 +158,10 @@ func (f *Facts) mayBeginPauseOrFork() bool {
 	if f.Inc == nil || f.Head == nil {
 		return false
 	}
-	return !f.Inc.AwaitingResponse && !f.Inc.AwaitingAgent && !f.Pausing && !f.Forking
+	return !f.OwesResponse() && !f.Pausing && !f.Forking
 }
+
+// OwesResponse reports whether a request has yet to begin its response, and is no long poll. A pause, a fork and a rebase wait for that.
+//
+// Preconditions: f.Inc != nil.
+func (f *Facts) OwesResponse() bool { return f.Inc.AwaitingResponse || f.Inc.AwaitingAgent }

@@ -52,7 +52,7 @@ func (s *Settling) NoteTimer(now time.Time) {
 
 // shouldSettle reports whether a guest that is due to sleep should first begin to settle.
 func (f *Facts) shouldSettle() bool {
-	if !f.TellsTimers || f.Settling.Begun() || f.Rebooting || f.isAside() || !f.dueToSleep() {
+	if !f.TellsTimers || f.Settling.Begun() || f.Halting || f.isAside() || !f.dueToSleep() {
 		return false
 	}
 	// To read its timers again would make that news too fresh for awaitsOnlyTimer to believe.

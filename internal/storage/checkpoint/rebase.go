@@ -10,13 +10,31 @@ import (
 // SaveRebased is Save for a checkpoint that has the files of a template, as edit leaves them, and no memory.
 // It has the request ids, the answers and the output of the cut's parent, and none of its pages.
 //
+// try is then given an image of that checkpoint, which it must close. If it passes a cut of that to keep, the checkpoint has that too.
+//
 // Preconditions: the cut has no changes but request ids. The template exists at the commit.
-func (c *Cut) SaveRebased(ctx context.Context, fence actor.Fence, template actor.Root, edit func(disk *Space) error) (Saved, error) {
+func (c *Cut) SaveRebased(ctx context.Context, fence actor.Fence, template actor.Root, edit func(disk *Space) error,
+	try func(trial *Image, root actor.Root, keep func(*Cut) error) error) (Saved, error) {
 	saved, _, err := c.saveInstead(ctx, fence, actor.Rewind{Root: template}, func(ctx context.Context, r *rewind) error {
 		if err := edit(r.image.Disk); err != nil {
 			return err
 		}
-		return r.carryOver(ctx)
+		if err := r.carryOver(ctx); err != nil {
+			return err
+		}
+		if err := r.save(ctx); err != nil {
+			return err
+		}
+		root := r.image.parent.root
+		trial, err := c.im.engine.Open(ctx, r.head.owner, root)
+		if err != nil {
+			return err
+		}
+		trial.next = r.image.next
+		return try(trial, root, func(cut *Cut) error {
+			r.image = trial
+			return r.saveCut(ctx, cut)
+		})
 	})
 	return saved, err
 }

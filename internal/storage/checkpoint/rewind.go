@@ -23,10 +23,15 @@ const undonePerSave = 100_000
 //
 // Preconditions: the earlier checkpoint was a head of the image's owner, or else what it began from. A pin keeps it until the commit.
 func (c *Cut) SaveRewound(ctx context.Context, fence actor.Fence, to actor.Rewind) (Saved, []actor.Seq, error) {
-	return c.saveInstead(ctx, fence, to, func(ctx context.Context, r *rewind) error { return r.undoLater(ctx) })
+	return c.saveInstead(ctx, fence, to, func(ctx context.Context, r *rewind) error {
+		if err := r.undoLater(ctx); err != nil {
+			return err
+		}
+		return r.save(ctx)
+	})
 }
 
-// saveInstead saves an image of another checkpoint in place of the cut, once fill has changed it.
+// saveInstead has an image of another checkpoint take the place of the cut. fill changes that image, and saves it.
 func (c *Cut) saveInstead(ctx context.Context, fence actor.Fence, to actor.Rewind,
 	fill func(context.Context, *rewind) error) (Saved, []actor.Seq, error) {
 	im := c.im
@@ -121,10 +126,7 @@ func (r *rewind) run(ctx context.Context, fill func(context.Context, *rewind) er
 	// The two images write under one fence and nonce, so they share one count of packs.
 	r.image.next = im.next
 	defer func() { im.next = r.image.next }()
-	if err := fill(ctx, r); err != nil {
-		return err
-	}
-	return r.save(ctx)
+	return fill(ctx, r)
 }
 
 // undoLater marks each request since the earlier checkpoint as undone.
@@ -193,8 +195,9 @@ func (r *rewind) undo(ctx context.Context, entries []actor.Entry) error {
 	return nil
 }
 
-func (r *rewind) save(ctx context.Context) error {
-	cut := r.image.Cut()
+func (r *rewind) save(ctx context.Context) error { return r.saveCut(ctx, r.image.Cut()) }
+
+func (r *rewind) saveCut(ctx context.Context, cut *Cut) error {
 	cut.Lent = r.cut.Lent
 	cut.SetNonce(r.cut.nonce)
 	_, err := cut.Save(ctx, r.fence)
