@@ -36,6 +36,18 @@ func RebootKey(requestID string) uint64 {
 	return binary.LittleEndian.Uint64(sum[:]) | 1
 }
 
+// requestBits are the bits of a reboot's key that depend on what it asks for. Two ids then look alike once in 2^44 pairs,
+// and two requests with one id once in 2^19.
+const requestBits = 1<<20 - 2
+
+// RebootKeyFor is RebootKey for a reboot or a rewind that asks for more than a plain reboot does. request says what.
+func RebootKeyFor(requestID string, request ...string) uint64 {
+	return RebootKey(requestID) ^ RebootKey(fmt.Sprintf("%q", request))&requestBits
+}
+
+// RebootKeysLike returns the range of the keys that have the same request id as key.
+func RebootKeysLike(key uint64) (first, last uint64) { return key &^ requestBits, key | requestBits }
+
 // ErrUnrestorable means that the sandbox refused a checkpoint's memory, or hung while it restored it.
 var ErrUnrestorable = errors.New("the sandbox cannot restore the actor's memory")
 

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -35,6 +37,9 @@ func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name, snap
 	if t.Snapshot || t.Replaced && !t.Copy || actor.IsBuilders(t.Name) {
 		return actor.Onto{}, actor.Errorf(actor.Conflict, "%q is a snapshot, an earlier build or a step of one: make a template of it", name)
 	}
+	if _, err := ts.Get(ctx, snapshot); actor.CodeOf(err) != actor.NotFound {
+		return actor.Onto{}, cmp.Or(err, snapshotTaken(snapshot))
+	}
 	accounts, err := ts.r.Tenants().Owning(ctx, rec.ID, actor.ID(snapshot))
 	if err != nil {
 		return actor.Onto{}, err
@@ -45,6 +50,10 @@ func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name, snap
 	}
 	onto := actor.Onto{Template: t.Name, UID: t.UID, TemplateDisk: t.Disk, LeastDisk: t.Disk}
 	return onto, accounts.checkCeiling(ctx, onto.Apply(rec), t)
+}
+
+func snapshotTaken(name string) error {
+	return actor.Errorf(actor.Conflict, "the actor stays as it is, since the name of its snapshot, %q, is taken", name)
 }
 
 // ontoForRewind returns the template that an actor needs for one of its snapshots, unless that is the one which it has.
@@ -75,7 +84,7 @@ func (r *Registry) withRebase(ctx context.Context, txn *pb.TxnRequest, s ownersh
 	case kv.One(resp, 0) == nil:
 		return actor.Errorf(actor.Conflict, "the actor stays as it is, since template %q has been deleted meanwhile", rec.Template)
 	case kv.One(resp, 1) != nil:
-		return actor.Errorf(actor.Conflict, "the actor stays as it is, since the name of its snapshot, %q, is taken", snapshot.Snapshot)
+		return snapshotTaken(snapshot.Snapshot)
 	}
 	txn.Compare = append(txn.Compare, kv.Present(schema.OwnerKey(rec.TemplateUID)),
 		kv.Unchanged(schema.WorkspaceKey(rec.ID), kv.One(resp, 2).GetModRevision()))
@@ -118,10 +127,22 @@ func (ts Templates) unused(ctx context.Context, t actor.Template) ([]*pb.Compare
 	inUse := func(by []byte) error {
 		return actor.Errorf(actor.Conflict, "template %q is in use: delete its actors first, such as %q", t.Name, by)
 	}
-	if rebased, _, err := ts.r.Page(ctx, schema.RebasedOnto(t.UID), 1); err != nil {
-		return nil, nil, err
-	} else if len(rebased) > 0 {
-		return nil, nil, inUse(rebased[0].Value)
+	for {
+		rebased, _, err := ts.r.Page(ctx, schema.RebasedOnto(t.UID), 1)
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(rebased) == 0 {
+			break
+		}
+		if !strings.HasPrefix(string(rebased[0].Key), schema.RewindsOnto(t.UID).From) {
+			return nil, nil, inUse(rebased[0].Value)
+		}
+		if err := ts.r.Forks().dismissIfOver(ctx, rebased[0]); errors.Is(err, ErrInUse) {
+			return nil, nil, actor.Errorf(actor.Conflict, "template %q is in use: an actor is being rewound to it", t.Name)
+		} else if err != nil {
+			return nil, nil, err
+		}
 	}
 	rest := schema.UsersOf(t.UID)
 	someLeft := false

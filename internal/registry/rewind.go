@@ -24,6 +24,7 @@ const rewindMayWait = time.Hour
 
 // A passingHolder holds a pin only for one call. Its key has this as its value, where that of a fork or a snapshot has nothing.
 // The call removes the key. If its router dies first, Unpin does, once the call can no longer be under way.
+// A rewind to another template keeps that in the same way, and the template's deletion removes that key.
 type passingHolder struct {
 	// A rewind of Actor can be committed only while that has so many Rollbacks.
 	Actor     actor.UID
@@ -57,21 +58,32 @@ func (fk Forks) dismissIfOver(ctx context.Context, row *mvccpb.KeyValue) error {
 }
 
 // HasRebooted reports whether a reboot or a rewind with a key has happened. If it reports false, none had as of rec.
+// The error is KeyReused if another one has had the same request id.
 func (as Actors) HasRebooted(ctx context.Context, rec actor.Record, key uint64) (bool, error) {
 	if rec.LastReboot == 0 || rec.LastReboot == key {
 		return rec.LastReboot == key, nil
 	}
-	resp, err := as.r.Read(ctx, kv.Get(schema.RebootedKey(rec.UID, key)))
+	first, last := actor.RebootKeysLike(key)
+	sameID := schema.Span{From: schema.RebootedKey(rec.UID, first), To: schema.RebootedKey(rec.UID, last) + "\x00"}
+	resp, err := as.r.Read(ctx, kv.GetSpan(sameID))
 	if err != nil {
 		return false, err
 	}
-	// A repeat is answered from rec, which must therefore be no older than the reboot.
-	kept := kv.One(resp, 0)
-	return kept != nil && string(kept.Value) <= schema.BigEndian(rec.Rollbacks), nil
+	for _, kept := range kv.All(resp, 0) {
+		if string(kept.Key) == schema.RebootedKey(rec.UID, key) {
+			// A repeat is answered from rec, which must therefore be no older than the reboot.
+			return string(kept.Value) <= schema.BigEndian(rec.Rollbacks), nil
+		}
+	}
+	if len(kv.All(resp, 0)) > 0 || first <= rec.LastReboot && rec.LastReboot <= last {
+		return false, actor.Errorf(actor.KeyReused, "this Idempotency-Key has been used for another reboot or rewind of the actor: use a new one")
+	}
+	return false, nil
 }
 
 // PlanRewind returns the rewind to one of an actor's snapshots, with no key. Its checkpoint is kept, even if the snapshot is deleted,
 // until release is called or the actor's count of rollbacks changes. So the rewind must expect rec.Rollbacks.
+// Any other template that it needs cannot be deleted meanwhile, since the guest is killed before the commit.
 func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 	snapshot string) (to actor.Reboot, release func(context.Context), _ error) {
 	for {
@@ -87,10 +99,17 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 		}
 		key := schema.HolderKey(t.Origin.Pin, schema.NewTemplateUID())
 		holder := passingHolder{Actor: rec.UID, Rollbacks: rec.Rollbacks, Until: time.Now().Add(rewindMayWait), ListsTimers: t.Timers != nil}
-		resp, err := fk.r.Txn(ctx, &pb.TxnRequest{
+		txn := &pb.TxnRequest{
 			Compare: kv.When(kv.Unchanged(schema.TemplatePrefix+snapshot, revision)),
 			Success: kv.Do(kv.Put(key, kv.EncodeJSON(holder))),
-		})
+		}
+		undo := kv.Do(kv.Del(key))
+		if !to.Onto.IsZero() {
+			txn.Compare = append(txn.Compare, kv.Present(schema.OwnerKey(to.Onto.UID)))
+			txn.Success = append(txn.Success, kv.Put(templateHoldKey(to.Onto, key), kv.EncodeJSON(holder)))
+			undo = append(undo, kv.Del(templateHoldKey(to.Onto, key)))
+		}
+		resp, err := fk.r.Txn(ctx, txn)
 		if err != nil {
 			return to, nil, err
 		}
@@ -98,9 +117,14 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 			to.Hold = []byte(key)
 			to.Timers = t.Timers
 			to.Rewind = actor.Rewind{Epoch: t.Origin.Checkpoint, Root: t.Root, Build: t.Build, Lasting: t.Lasting}
-			return to, func(ctx context.Context) { _, _ = fk.r.Run(ctx, kv.Del(key)) }, nil // If that fails, Unpin removes the key.
+			return to, func(ctx context.Context) { _, _ = fk.r.Run(ctx, undo...) }, nil // If that fails, see passingHolder.
 		}
 	}
+}
+
+// templateHoldKey returns the key by which a rewind keeps the template that it needs. hold is its key for the snapshot's checkpoint.
+func templateHoldKey(onto actor.Onto, hold string) string {
+	return schema.RewindsOnto(onto.UID).From + hold
 }
 
 func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot actor.Template) error {

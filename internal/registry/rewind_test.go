@@ -209,3 +209,49 @@ func TestInPartHasPagesAndGoesBackWithARewind(t *testing.T) {
 		equal(t, "whether the record stays small", len(g.rec.InPart) < 32, true)
 	}
 }
+
+func TestARewindKeepsTheTemplateThatItNeeds(t *testing.T) {
+	g := newTimerGuest(t)
+	old := g.rec.Template
+	g.rec = must(bear(g.ctx, g.r, g.rec, actor.ForkTargets{Snapshot: "before"}, packs(g.rec.UID, 1)))
+	next := actor.Template{Name: "next", UID: must(g.r.Templates().Begin(g.ctx, "next", ann))}
+	check(g.r.Templates().Commit(g.ctx, next, nil))
+	g.apply(ownership.Step{Record: actor.Onto{Template: next.Name, UID: next.UID}.Apply(g.rec), Rebase: &ownership.RebasePlan{Before: g.rec}})
+
+	_, release, err := g.r.Forks().PlanRewind(g.ctx, g.rec, "before")
+	check(err)
+	first(g.r.Forks().PlanRewind(g.ctx, g.rec, "before")) // The router of this one dies.
+	release(g.ctx)
+	equal(t, "a deletion during a rewind", actor.CodeOf(g.r.Templates().Delete(g.ctx, old)), actor.Conflict)
+	g.apply(ownership.CountRollback(g.rec))
+	equal(t, "a deletion once that can no longer happen", g.r.Templates().Delete(g.ctx, old), nil)
+}
+
+func TestARewindWakesAnActorThatWorksInTheBackground(t *testing.T) {
+	g := newTimerGuest(t)
+	g.rec.Background = true
+	g.timersAfter(actor.Reboot{Rewind: actor.Rewind{Build: "build"}})
+	set := must(decodeTimers(g.rec.ID, kv.One(must(g.r.Read(g.ctx, kv.Get(schema.TimersKey(g.rec.UID)))), 0)))
+	if at, ok := set.wakeAt(); !ok || time.Until(at) > time.Second {
+		t.Errorf("its wake timer is due at %v", at)
+	}
+}
+
+func TestARebootsIDServesOneRequest(t *testing.T) {
+	g := newTimerGuest(t)
+	reboot := func(key uint64) {
+		c := ownership.Checkpoint{Head: actor.Head{Epoch: g.rec.Epoch}}
+		g.apply(ownership.Reboot(g.rec, c, actor.Reboot{Key: key}))
+		g.apply(ownership.Activate(g.rec, ann))
+	}
+	key := actor.RebootKeyFor("id", "onto", "u", "/data")
+	for _, latest := range []uint64{key, actor.RebootKey("later")} {
+		reboot(latest)
+		equal(t, "a repeat", must(g.r.Actors().HasRebooted(g.ctx, g.rec, key)), true)
+		equal(t, "another id", must(g.r.Actors().HasRebooted(g.ctx, g.rec, actor.RebootKeyFor("new", "onto", "u", "/data"))), false)
+		for _, other := range []uint64{actor.RebootKey("id"), actor.RebootKeyFor("id", "onto", "u", "/data", "/more")} {
+			_, err := g.r.Actors().HasRebooted(g.ctx, g.rec, other)
+			equal(t, "another request with its id", actor.CodeOf(err), actor.KeyReused)
+		}
+	}
+}

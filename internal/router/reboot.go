@@ -13,6 +13,9 @@ import (
 // The count of rollbacks changes only with the fence, so the node need not check it again.
 func (rr *routedRequest) prepareReboot(ctx, untilDeadline context.Context, rec actor.Record) (nextStep, error) {
 	happened, err := rr.router.cfg.Registry.HasRebooted(untilDeadline, rec, rr.Reboot.Key)
+	if actor.CodeOf(err) == actor.KeyReused {
+		return finished, err
+	}
 	if err != nil {
 		rr.obstacle = "the registry did not answer"
 		_ = wait.Sleep(untilDeadline, pollEvery)

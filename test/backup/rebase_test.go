@@ -241,6 +241,8 @@ func TestARebaseHappensOnceWhereverItsNodeDies(t *testing.T) {
 			s.note(id, note)
 			want += " " + note
 		}
+		more := s.do(http.MethodPost, id, "/reboot", `{"template": "`+next+`", "keep": ["/tmp", "/etc"]}`, "Idempotency-Key: once")
+		rig.Equal(t, "the same key with other paths", client.Code(more.Err()), client.KeyReused)
 		s.runs(id, next)
 		rig.Equal(t, "the rollbacks and the snapshots", fmt.Sprint(s.show(id).Rollbacks, len(s.snapshotsOf(id))), fmt.Sprint(rollbacks, 1))
 		s.torpor("actor", "pause", id, "--wait", "3m")

@@ -37,16 +37,22 @@ func (s *server) planRebase(r *http.Request, req *router.Request, key string) er
 	if err := cmp.Or(actor.CheckName("template name", template), err); err != nil {
 		return err
 	}
-	req.Reboot.Key = actor.RebootKey(key + "\x00onto " + template)
-	snapshot := actor.SnapshotBefore(req.ID, req.Reboot.Key)
+	whole := actor.RebootKeyFor(key, append([]string{"onto", template}, keep...)...)
+	earlier := actor.RebootKey(key + "\x00onto " + template)
+	var snapshot string
 	err = s.withRegistryTimeout(func(_ http.ResponseWriter, r *http.Request) error {
 		rec, err := s.record(r)
 		if err != nil {
 			return err
 		}
 		req.UID = cmp.Or(req.UID, rec.UID)
-		if repeat, err := s.Registry.Actors().HasRebooted(r.Context(), rec, req.Reboot.Key); repeat || err != nil {
-			return err // The router answers a repeat from the record.
+		repeat, err := s.findRepeat(r.Context(), rec, req, whole, earlier)
+		snapshot = actor.SnapshotBefore(req.ID, earlier)
+		if req.Reboot.Key == whole { // A name has no room for all of a long id, and one key may move a whole fleet.
+			snapshot = actor.SnapshotBefore(req.ID, actor.RebootKey(key+"\x00"+string(req.ID)))
+		}
+		if repeat || err != nil {
+			return err
 		}
 		return s.withTemplate(r, template, func(r *http.Request) (err error) {
 			req.Reboot.Onto, err = s.Registry.Templates().PlanRebase(r.Context(), rec, template, snapshot)

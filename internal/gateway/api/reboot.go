@@ -41,6 +41,9 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return actor.Errorf(actor.BadRequest, "rescue must be true or false")
 	}
+	if rescue && actor.WrittenFormat() >= keysCoverRequests {
+		req.Reboot.Key = actor.RebootKeyFor(key, "rescue")
+	}
 	if r.ContentLength != 0 {
 		if err := s.planRebase(r, req, key); err != nil {
 			return err
@@ -83,6 +86,25 @@ func (s *server) reboot(w http.ResponseWriter, r *http.Request) error {
 		answer.Started = true
 	}
 	return httpx.Reply(w, http.StatusOK, answer)
+}
+
+// keysCoverRequests is the first format in which a reboot's key is that of actor.RebootKeyFor.
+const keysCoverRequests = 11
+
+// findRepeat gives a rebase or a rewind its key, and reports whether it has happened. The router answers a repeat from the record.
+// earlier is the key that the same call has in earlier formats.
+func (s *server) findRepeat(ctx context.Context, rec actor.Record, req *router.Request, key, earlier uint64) (bool, error) {
+	req.Reboot.Key = earlier
+	repeat, err := s.Registry.Actors().HasRebooted(ctx, rec, earlier)
+	if repeat || err != nil {
+		return repeat, err
+	}
+	// Another router may have learnt of the format before this one.
+	repeat, err = s.Registry.Actors().HasRebooted(ctx, rec, key)
+	if repeat || actor.WrittenFormat() >= keysCoverRequests {
+		req.Reboot.Key = key
+	}
+	return repeat, err
 }
 
 // bindToBuild refuses a reboot unless the actor's memory needs a build. It also makes the reboot fail

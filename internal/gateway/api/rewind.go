@@ -17,10 +17,12 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// rewindJSON says where a rewind goes. It has one of its fields.
+// rewindJSON says where a rewind goes. A client gives one of its two exported fields.
 type rewindJSON struct {
 	Snapshot   string       `json:"snapshot"`
 	Checkpoint *actor.Epoch `json:"checkpoint"` // Checkpoint is the number of a fallback.
+
+	key, earlierKey uint64 // These are as for findRepeat.
 }
 
 // name returns a text that stands for the target, if the caller may use that.
@@ -54,7 +56,8 @@ func (s *server) rewind(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	req.Reboot.Key = actor.RebootKey(key + "\x00" + target)
+	body.key = actor.RebootKeyFor(key, "rewind", target)
+	body.earlierKey = actor.RebootKey(key + "\x00" + target)
 	answer, err := s.tryRewind(r, *req, body)
 	// Each try expects the count of rollbacks that it has read, whether or not the client does.
 	for actor.CodeOf(err) == actor.StateLost && !req.Expects || err == errPlanAgain {
@@ -123,8 +126,8 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 			return err
 		}
 		req.UID = rec.UID
-		repeat, err := s.Registry.Actors().HasRebooted(ctx, rec, req.Reboot.Key)
-		if err == nil && !repeat { // The router answers a repeat from the record.
+		repeat, err := s.findRepeat(ctx, rec, &req, to.key, to.earlierKey)
+		if err == nil && !repeat {
 			if err := req.CheckRollbacks(rec.Rollbacks); err != nil {
 				return err
 			}

@@ -8,9 +8,12 @@ import (
 )
 
 // No node can tell whether a checkpoint holds an exit that the guest has yet to make. It can only see, later, that the guest
-// has outlived one. So an actor keeps two fallbacks. The older is the last that was outlived, or else the actor's first checkpoint
-// with memory. The newer waits to be outlived, and only then takes the older's place. Until that first happens, the actor
-// also has checkpoint 0, which it began from. That costs nothing, since its template or its pin keeps it anyway.
+// has outlived one. So an actor keeps two recent fallbacks. The older is the last that was outlived, or else the actor's first
+// checkpoint with memory. The newer waits to be outlived, and only then takes the older's place.
+//
+// A guest may take longer than that to exit, so the actor also keeps a much older one, its elder. The first elder is checkpoint 0,
+// which it began from. That costs nothing, since its template or its pin keeps it anyway. An elder that has served for elderTerm
+// gets an heir, which is the next recent fallback to go. It is given up once the guest has been awake for LongProof since the heir's cut.
 //
 // A checkpoint is outlived once the guest has been awake for ProofOfLife since its cut, and has then answered one more request,
 // with no exit since its head. All of that must be in checkpoints, so the lives of a crash loop do not add up.
@@ -18,8 +21,11 @@ import (
 // While the head is cut in the middle of a serial request, the last head that was not is a fallback too.
 const (
 	// ProofOfLife is the time that supervisors commonly give a server to shut down, in which it may still answer.
-	ProofOfLife  = 30 * time.Second
-	maxFallbacks = 2
+	ProofOfLife = 30 * time.Second
+	recentKept  = 2
+	// LongProof and elderTerm are judgements. The second is so much longer that most actors have no heir to store.
+	LongProof = 10 * time.Minute
+	elderTerm = time.Hour
 )
 
 // NextFallbacks returns the fallbacks that r should have once c is its head.
@@ -52,10 +58,22 @@ func NextFallbacks(r actor.Record, c Checkpoint) []actor.Fallback {
 func withCandidate(kept []actor.Fallback, candidate actor.Fallback, answered bool) []actor.Fallback {
 	newer := len(kept) - 1
 	switch {
-	case len(kept) < maxFallbacks, len(kept) == maxFallbacks && kept[0].Epoch == 0:
+	case len(kept) < recentKept, len(kept) == recentKept && kept[0].Epoch == 0:
 		return append(kept, candidate)
 	case kept[newer].Outlived >= ProofOfLife && answered:
-		return []actor.Fallback{kept[newer], candidate}
+		return append(elders(kept[:newer-1], kept[newer-1]), kept[newer], candidate)
+	}
+	return kept
+}
+
+// elders returns the elder, and its heir if it has one, once a fallback has ceased to be one of the two recent ones.
+func elders(kept []actor.Fallback, outgoing actor.Fallback) []actor.Fallback {
+	kept = slices.Clone(kept)
+	if len(kept) > 1 && kept[1].Outlived >= LongProof {
+		kept = kept[1:]
+	}
+	if len(kept) == 0 || len(kept) == 1 && (kept[0].Epoch == 0 || kept[0].Outlived >= elderTerm) {
+		return append(kept, outgoing)
 	}
 	return kept
 }

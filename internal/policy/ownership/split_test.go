@@ -45,7 +45,7 @@ func TestFallbacksMoveOnThoughEveryRequestIsSplit(t *testing.T) {
 	for range 3 {
 		r = saved(saved(deliver(r), true, ProofOfLife), false, time.Second)
 	}
-	if got := r.FallbackNumbers(); !slices.Equal(got, []actor.Epoch{11, 9}) {
+	if got := r.FallbackNumbers(); !slices.Equal(got, []actor.Epoch{11, 9, 1, 0}) {
 		t.Errorf("checkpoint %d has the fallbacks %v", r.Head.Epoch, got)
 	}
 }

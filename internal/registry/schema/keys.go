@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"hash/crc32"
+	"strings"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/registry/logmark"
@@ -98,6 +99,13 @@ func RebasedOnto(uid actor.UID) Span { return Prefixed(RebasedPrefix + string(ui
 func RebasedKey(rec actor.Record) string {
 	return RebasedOnto(rec.TemplateFamily()).From + string(rec.UID[:])
 }
+
+// RewindsOnto has the keys by which rewinds keep a template that they will give an actor. It lies within RebasedOnto,
+// and after every RebasedKey there, so whatever deletes a template takes them for its users.
+func RewindsOnto(uid actor.UID) Span {
+	return Prefixed(RebasedOnto(uid).From + strings.Repeat("\xff", len(uid)+1))
+}
+
 func LeftFamilyKey(uid actor.UID) string { return LeftFamilyPrefix + string(uid[:]) }
 
 // These are for what must not outlast an actor's life, or a history of the cluster. See lives.go and revisions.go.

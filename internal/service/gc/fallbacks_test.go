@@ -37,8 +37,8 @@ func TestFallbacksKeepExactlyWhatTheyNeed(t *testing.T) {
 			t.Fatalf("the scrubber would delete %v", dead)
 		}
 	}
-	if kept := first(w.reg.Actors().Get(w.ctx, "a")).Fallbacks; len(kept) != 2 || !slices.Equal(kept, in.rec.Fallbacks) {
-		t.Fatalf("the registry has the fallbacks %v, want two: %v", kept, in.rec.Fallbacks)
+	if kept := first(w.reg.Actors().Get(w.ctx, "a")).Fallbacks; len(kept) != 4 || !slices.Equal(kept, in.rec.Fallbacks) {
+		t.Fatalf("the registry has the fallbacks %v, want four: %v", kept, in.rec.Fallbacks)
 	}
 	must(w.reg.Actors().Delete(w.ctx, "a"))
 	w.settles(w.box.Root)

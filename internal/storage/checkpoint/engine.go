@@ -99,6 +99,7 @@ type Engine struct {
 	stored     atomic.Int64 // stored counts for Stats.Stored.
 	copied     atomic.Int64 // copied counts for Stats.Compacted.
 	retrying   retryTurn
+	refused    atomic.Bool // refused is as for ShortOfRoom.
 	claims     claims
 	// largePacks has a value for each pack that holds one of packBuffers. All saves share its capacity.
 	largePacks    chan struct{}

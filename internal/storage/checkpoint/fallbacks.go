@@ -13,8 +13,12 @@ func (e *Engine) OwnPacks(ctx context.Context, root actor.Root) ([]actor.PackID,
 	return slices.DeleteFunc(packs, func(id actor.PackID) bool { return id.Owner != root.Pack.Owner }), err
 }
 
-// ShortOfRoom reports whether saves count on freeing the packs that they drop.
+// ShortOfRoom reports whether saves go on only by freeing the packs that they drop. That is so while they borrow from the reserve,
+// and from when the store refuses one of this node's until it is no longer nearly full.
 func (e *Engine) ShortOfRoom() bool {
-	_, nearlyFull := e.nearlyFull()
-	return nearlyFull
+	room, nearlyFull := e.nearlyFull()
+	if !nearlyFull {
+		e.refused.Store(false)
+	}
+	return nearlyFull && (room <= 0 || e.refused.Load())
 }

@@ -81,6 +81,7 @@ func (s *save) runInTurn(fence actor.Fence) (child *storedCheckpoint, unused []a
 	im.noRoom = nil
 	if refusal, ok := errors.AsType[*actor.StoreError](err); ok && refusal.Cause == actor.StoreFull {
 		im.noRoom = refusal
+		im.engine.refused.Store(true)
 	}
 	im.engine.claims.note(im, bytes, st, room, im.noRoom)
 	return child, unused, err
