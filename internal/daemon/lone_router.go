@@ -220,12 +220,16 @@ func (r *loneRouter) askNodes(ctx context.Context, ask func(actor.Node) error) e
 }
 
 // dialNode is api.Config.DialNode.
-func (r *loneRouter) dialNode(ctx context.Context) (conn net.Conn, _ error) {
+func (r *loneRouter) dialNode(ctx context.Context) (conn api.NodeConn, _ error) {
 	timeout := firstDialTimeout
 	err := r.askNodes(ctx, func(n actor.Node) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		conn, err = r.dialer.Tunnel(ctx, n.Addr)
+		conn.Conn, err = r.dialer.Tunnel(ctx, n.Addr)
+		conn.Ping = func(ctx context.Context) error {
+			_, err := peer.SteadyQuestion.Ask(ctx, r.dialer, n.Addr, true)
+			return err
+		}
 		if ctx.Err() != nil {
 			timeout = min(2*timeout, r.Lease/2)
 		}

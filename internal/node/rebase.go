@@ -27,6 +27,8 @@ import (
 const (
 	// mostRebaseGrace bounds the time that answers in progress get before step 1. They get half of the rebase's wait.
 	mostRebaseGrace = 30 * time.Second
+	// keptCheckWait bounds the look at an awake guest's paths, since the actor's goroutine waits for it.
+	keptCheckWait = time.Second
 	// Step 3 is given up once it has made no progress for rebasePatience, or for unattendedPatience if its client has gone.
 	rebasePatience     = time.Minute
 	unattendedPatience = 10 * time.Second
@@ -39,6 +41,12 @@ type Rebaser interface {
 	// SaveRebased is Cut.Save for step 3, for the cut of an instance that was halted from its start.
 	// An error that has a code says why the actor cannot have that template.
 	SaveRebased(context.Context, Cut, Rebase) (actor.Root, []actor.PackID, error)
+}
+
+// FileFinder is an Instance that can look at its guest's files, whether or not that runs.
+type FileFinder interface {
+	// CheckKept returns an error if it is sure that one of some paths does not exist. It may wait for the store.
+	CheckKept(paths []string) error
 }
 
 // Rebase describes step 3.
@@ -97,11 +105,32 @@ func (rb *reboot) awaitSleep(v view) bool {
 	case v.OwesResponse():
 		return false
 	}
+	if err := rb.checkKept(); err != nil {
+		rb.giveUp(stays(err))
+		return true
+	}
 	grace := min(rb.deadline.Sub(rb.queued)/2, mostRebaseGrace)
 	if (v.open > 0 || v.Calls.InUse > 0) && v.ReachedOrSetAlarm(rb.queued.Add(grace)) {
 		a.inc.interruptExchanges(v, func(*exchange) bool { return true })
 	}
 	return false
+}
+
+// checkKept spares a guest that is awake its sleep, if a path has been mistyped. It looks once, and leaves any doubt to step 3.
+func (rb *reboot) checkKept() error {
+	finder, can := rb.local.instance.(FileFinder)
+	if !can || rb.keptChecked || !rb.local.awake() {
+		return nil
+	}
+	rb.keptChecked = true
+	found := make(chan error, 1)
+	go func() { found <- finder.CheckKept(rb.Reboot.Onto.Keep) }()
+	select {
+	case err := <-found:
+		return err
+	case <-time.After(keptCheckWait):
+		return nil
+	}
 }
 
 // goOnFrom has a rebase take step 2 from the record that step 1 has left, so that no request gets in between.

@@ -42,6 +42,8 @@ type reboot struct {
 	from actor.Record
 	// snapshot keeps the head that a rebase replaces. It is set once the rebase's save has ended.
 	snapshot ownership.ForkPlan
+	// keptChecked is set once a rebase has looked for its paths. It belongs to the actor's goroutine.
+	keptChecked bool
 	// endTurn lets the node's next rebase begin.
 	endTurn func()
 }

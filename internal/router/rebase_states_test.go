@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,10 +42,21 @@ func (rt rebasing) SaveRebased(ctx context.Context, cut node.Cut, r node.Rebase)
 	return root, dropped, err
 }
 
+// withFiles is a guest that has every path but /typo.
+type withFiles struct{ node.Instance }
+
+func (withFiles) CheckKept(paths []string) error {
+	if slices.Contains(paths, "/typo") {
+		return actor.Errorf(actor.Conflict, "no such path")
+	}
+	return nil
+}
+
 func newRebaseRig(t *testing.T, nodes int, tweaks ...func(*node.Config)) *rebaseRig {
 	g := new(rebaseRig)
 	g.rig = newRig(t, nodes, 2, append(tweaks, roomToStayAwake, func(cfg *node.Config) {
-		cfg.Runtime = rebasing{altered{cfg.Runtime, func(in node.Instance) (node.Instance, error) { return rewindableGuest{in}, nil }}, g}
+		alter := func(in node.Instance) (node.Instance, error) { return withFiles{rewindableGuest{in}}, nil }
+		cfg.Runtime = rebasing{altered{cfg.Runtime, alter}, g}
 	})...)
 	uid, err := g.registry.Templates().Begin(t.Context(), "u", actor.Holder{})
 	g.check(err)
@@ -130,6 +142,19 @@ func TestARefusedRebaseLeavesASerialRequestAlone(t *testing.T) {
 	g.want(g.do(0, call(a, "2", "/")), "1 2", peer.HeaderRollbacks, "0")
 }
 
+func TestARebaseWithAMistypedPathDoesNotTouchTheGuest(t *testing.T) {
+	t.Parallel()
+	g := newRebaseRig(t, 1)
+	a := g.create("a")
+	g.want(g.do(0, call(a, "1", "/hold")), "1")
+	before, req := g.record(a), g.rebase(a, "r")
+	req.Reboot.Onto.Keep = []string{"/typo"}
+	g.wantError(g.do(0, req), actor.Conflict)
+	if after := g.record(a); after.Fence != before.Fence {
+		t.Errorf("its fence has gone from %d to %d", before.Fence, after.Fence)
+	}
+}
+
 func TestARefusedRebaseKeepsTheActorsHold(t *testing.T) {
 	t.Parallel()
 	g := newRebaseRig(t, 1)
@@ -189,7 +214,7 @@ func TestAChangeOfLimitsBindsATrial(t *testing.T) {
 	g := newRebaseRig(t, 1)
 	a := g.create("a")
 	g.withTrial(func(_ context.Context, _ *node.Trial, guest trialGuest) error {
-		noHosts := actor.LimitChange{To: actor.Limits{AllowEgress: []string{}}}
+		noHosts := actor.LimitChange{To: actor.Limits{SetsEgress: true}}
 		if res := g.do(0, &Request{ID: a, Kind: peer.Limit, Wait: time.Minute, Request: peer.Request{Limits: noHosts}}); res.err != nil {
 			return res.err
 		}
@@ -241,7 +266,9 @@ func TestATenantsRebasesHoldUpNoOtherAndNoActorSleepsInTheLine(t *testing.T) {
 	if id := <-began; id != "b1" {
 		t.Fatalf("the second turn went to %s", id)
 	}
-	g.want(g.do(0, call("a2", "2", "/")), "1 2")
+	if rec := g.record("a2"); !rec.Held() || rec.Head.Epoch > 0 {
+		t.Errorf("an actor was put to sleep before its turn: %+v", rec)
+	}
 	release()
 	for _, done := range all {
 		g.want(<-done, "", peer.HeaderRollbacks, "1")

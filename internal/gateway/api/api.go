@@ -93,7 +93,7 @@ type Config struct {
 	// CheckCopies says why not, unless a census that begins now finds every pack with all its copies.
 	CheckCopies func(context.Context) error
 	// DialNode is set in a router that is no node's. It returns a connection to some node's API, for the calls in nodeCalls.
-	DialNode func(context.Context) (net.Conn, error)
+	DialNode func(context.Context) (NodeConn, error)
 	// WhyNotReady says why a load balancer should use another node. It is empty if this one is ready.
 	WhyNotReady func() string
 	Metrics     *metrics.Metrics

@@ -20,7 +20,10 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-var _ node.Rebaser = (*Runtime)(nil)
+var (
+	_ node.Rebaser    = (*Runtime)(nil)
+	_ node.FileFinder = (*instance)(nil)
+)
 
 // SaveRebased implements node.Rebaser.
 func (rt *Runtime) SaveRebased(ctx context.Context, halted node.Cut, r node.Rebase) (actor.Root, []actor.PackID, error) {
@@ -69,9 +72,8 @@ func (rt *Runtime) copyKept(ctx context.Context, r node.Rebase, disk *checkpoint
 // checkNoLinkAbove refuses a kept path that one of the new template's symlinks has led elsewhere. It would be merged
 // with the template's files there, and another kept path could replace it.
 func checkNoLinkAbove(root *os.File, kept []string) error {
-	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS}
 	for _, name := range kept {
-		fd, err := unix.Openat2(int(root.Fd()), path.Dir(name), how)
+		err := findWithoutLinks(root, path.Dir(name), unix.O_DIRECTORY)
 		if err == unix.ELOOP {
 			return actor.Errorf(actor.Conflict, "%.200q cannot be kept, since the new template has a link on the way to it: "+
 				"first move the files to where that leads", name)
@@ -79,9 +81,34 @@ func checkNoLinkAbove(root *os.File, kept []string) error {
 		if err != nil {
 			return err
 		}
-		unix.Close(fd)
 	}
 	return nil
+}
+
+// CheckKept implements node.FileFinder.
+func (inst *instance) CheckKept(paths []string) error {
+	for _, name := range paths {
+		if findWithoutLinks(inst.volume.Root, name, unix.O_NOFOLLOW) == unix.ENOENT {
+			return actor.Errorf(actor.Conflict, "the actor has no %.200q", name)
+		}
+	}
+	return nil
+}
+
+// findWithoutLinks returns the error with which a path below root is opened, if no link may lead there. root may be closed meanwhile.
+func findWithoutLinks(root *os.File, name string, flags uint64) error {
+	raw, err := root.SyscallConn()
+	if err != nil {
+		return err
+	}
+	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC | flags, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS}
+	closed := raw.Control(func(folder uintptr) {
+		var fd int
+		if fd, err = unix.Openat2(int(folder), name, how); err == nil {
+			unix.Close(fd)
+		}
+	})
+	return cmp.Or(closed, err)
 }
 
 type progressWriter struct {
@@ -95,7 +122,8 @@ func (w progressWriter) Write(p []byte) (int, error) {
 }
 
 // try returns nil once the guest of a trial has passed. It takes over image, and calls keep if that guest's files must be kept.
-func (rt *Runtime) try(ctx context.Context, r node.Rebase, image *checkpoint.Image, root actor.Root, keep func(*checkpoint.Cut) error) error {
+func (rt *Runtime) try(ctx context.Context, r node.Rebase, image *checkpoint.Image, root actor.Root,
+	keep func(*checkpoint.Cut) error) error {
 	booting, stop := context.WithTimeout(ctx, maxBootTimeout)
 	defer stop()
 	go func() { // A boot has limits of its own.
@@ -105,7 +133,10 @@ func (rt *Runtime) try(ctx context.Context, r node.Rebase, image *checkpoint.Ima
 	}()
 	output := new(guestlog.Buffer)
 	failed := func(err error) error {
-		return cmp.Or(ctx.Err(), error(actor.Errorf(actor.Conflict, "the command did not start on the new files: %v%s", err, lastOutput(output))))
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return actor.Errorf(actor.Conflict, "the command did not start on the new files: %v%s", err, lastOutput(output))
 	}
 	guest, err := r.Trial.Boot(root, func(rec actor.Record, gate node.Gate) (node.Instance, error) {
 		return rt.startOpened(booting, image, output, rec, r.To, startOptions{gate: gate})

@@ -172,3 +172,21 @@ func TestLentPacksAreNotCopiedToFreeRoom(t *testing.T) {
 		cut.Committed()
 	}
 }
+
+func TestAStoreIsShortOfRoomOnlyOnceItHasRefusedASave(t *testing.T) {
+	w := newRewriter(t)
+	w.write(w.image.Disk, 0, noise(w.rng, 8*mib/pageSize))
+	cut := w.image.Cut()
+	if _, err := cut.Save(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
+	cut.Committed()
+	engine := w.image.engine
+	if _, nearlyFull := engine.nearlyFull(); !nearlyFull || engine.ShortOfRoom() {
+		t.Fatalf("before a refusal: nearly full is %v, and short of room is %v", nearlyFull, engine.ShortOfRoom())
+	}
+	w.write(w.image.Disk, 0, noise(w.rng, 24*mib/pageSize))
+	if _, err := w.image.Cut().Save(t.Context(), 1); err == nil || !engine.ShortOfRoom() {
+		t.Errorf("after a save that gave %v, short of room is %v", err, engine.ShortOfRoom())
+	}
+}
