@@ -37,6 +37,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [out-of-memory](out-of-memory.md): killing a guest's largest process, and not the whole guest, when it runs out of memory.
 - [created-images](created-images.md): having `template create --image` share layers, and shipping an image of Torpor itself.
 - [rebase](rebase.md): moving an actor to another template, with a trial first and a way back.
+- [trial](trial.md): what the trial of a rebase may show to the outside.
 - [reboot](reboot.md): keeping an actor's files while giving up its memory, moving to a new sandbox build, and changing its limits.
 - [reboot-review](reboot-review.md): what a reviewer found in reboots, the handling of a full store, and the killing of processes.
 - [intact](intact.md): running real programs through hundreds of sleeps.

@@ -68,3 +68,18 @@ Such a rewind now takes only the files. The last step of `TestAnOldBuildIsFoundA
 
 Two more finds are open. RVW-2: a damaged fallback keeps its actor from going cold, and makes backups report that actor as not whole.
 RVW-3: an actor that has come back from the cold tier leaves its fallbacks there, and `cold_bytes` does not show that.
+
+## A second time
+
+A model that tested suspected bugs showed two ways that were left. A guest that exited 45 s after its request had that exit in both fallbacks, and checkpoint 0 had gone.
+On a store with 200 MiB left of 1 GiB, which had refused nothing, an actor had no fallback at all.
+
+An actor now also keeps an elder, from at least ten minutes of waking time ago. One slot cannot promise that, since whatever replaces it is young. So each hour an heir waits beside it for ten minutes.
+Two slots that were always kept would have cost a fourth checkpoint all the time. To let a recent fallback be the heir would have made a quick exit cost ten minutes of work.
+
+Fallbacks are given up only while saves use the store's reserve, and from a refusal until the store is no longer nearly full. A save that has borrowed counts on freeing what it replaces, so it must not keep that.
+
+`TestOneFallbackIsMuchOlder` and `TestAStoreIsShortOfRoomOnlyOnceItHasRefusedASave` show both. Three tests that listed the fallbacks now expect the elders too.
+
+An actor that has been awake for over 30 s stores one more checkpoint, and for a sixth of the time two. For a guest that rewrites all its data, each is as large as its head. That was not measured.
+A guest that answers for over ten minutes after it has chosen to exit can still have that exit in every fallback.

@@ -105,6 +105,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
+- [DSG-2](DSG-2.md): A rebase's trial acknowledged a job that was then in no file.
+- [DSG-3](DSG-3.md): A rebase that waited for a missing cold pack locked its actor.
+- [DSG-4](DSG-4.md): A node that was cut off from the store took a reboot, and kept the actor.
+- [DSG-6](DSG-6.md): A refused rewind had undone answered requests.
+- [DSG-10](DSG-10.md): A rebase with a known key and other paths was told that it was done.
+- [DSG-11](DSG-11.md): A refused rebase let two serial requests run at once.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
@@ -543,6 +549,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
 - [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.
 - [NEW-1311](NEW-1311.md): A request was interrupted if its kept connection expired while its id was being spent.
+- [OPN-2](OPN-2.md): After a rewind, a running E2B sandbox stood still.
 - [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
 - [OPR-2](OPR-2.md): A token from after the backup worked in the restored cluster, and could not be revoked.
 - [OPR-3](OPR-3.md): One rotten bit cost a whole pack in a growth, a backup or a restore.
@@ -601,6 +608,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
 - [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
 - [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
+- [RCR-6](RCR-6.md): A lone router answered a rewind only after a lease, if its node stalled.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [REC-4](REC-4.md): One request with an issued token stalled a router that could not reach the registry.
@@ -724,6 +732,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-6](STR-6.md): A restored actor never went cold again, and yet needed the bucket to wake.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
 - [SUI-2](SUI-2.md): Four planted bugs were no longer caught.
+- [SUS-4](SUS-4.md): One tenant's failing rebases kept another tenant's actor from serving.
+- [SUS-5](SUS-5.md): A rebase's trial kept the hosts and the privilege that a call had taken away.
+- [SUS-6](SUS-6.md): A trial's processor time and traffic were in nobody's usage.
 - [TEN-1](TEN-1.md): One call of 595 bytes ran a node out of memory.
 - [TEN-2](TEN-2.md): An image's very large configuration ran a node out of memory.
 - [TEN-3](TEN-3.md): A step could have the node keep all that it wrote.
