@@ -22,8 +22,8 @@ func (s site) worker(server *httptest.Server, start string) string {
 	script, err := os.ReadFile(filepath.Join(rig.Root, "test", "testdata", "probe.py"))
 	rig.Check(s.t, err)
 	port := server.URL[strings.LastIndex(server.URL, ":"):] // A guest finds its node's loopback at 169.254.7.1.
-	script = fmt.Appendf(nil, "import os, urllib.request\ndef get(path): return urllib.request.urlopen('http://169.254.7.1%s' + path).read()\n"+
-		"if os.path.exists('/tmp/enabled'):\n    %s\n%s", port, start, script)
+	const head = "import os, urllib.request\ndef get(path): return urllib.request.urlopen('http://169.254.7.1%s' + path).read()\n"
+	script = fmt.Appendf(nil, head+"if os.path.exists('/tmp/enabled'):\n    %s\n%s", port, start, script)
 	name := rig.NewName("worker")
 	rig.Check(s.t, rig.CreatePythonTemplate(s.t.Context(), s.api, name, client.Spec{AllowEgress: []string{"localhost" + port}}, script))
 	return name
