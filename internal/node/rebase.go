@@ -64,6 +64,12 @@ func (n *Node) admitRebase(req *queuedRequest) (endTurn func(), err error) {
 	if _, can := n.cfg.Runtime.(Rebaser); !can {
 		return nil, actor.Errorf(actor.Conflict, "this node has no sandboxes, so it cannot change an actor's template")
 	}
+	n.mu.Lock()
+	err = n.admitRebootLocked(req) // A repeat must not wait for the turn that its own first attempt has.
+	n.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
 	waiting, stop := context.WithCancel(req.ctx)
 	var reporting sync.WaitGroup
 	defer reporting.Wait()

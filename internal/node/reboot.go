@@ -81,23 +81,30 @@ func (n *Node) serveReboot(req *queuedRequest) error {
 	return err
 }
 
-// acceptReboot hands a reboot to its actor, and interrupts whatever could keep the actor's goroutine from seeing it.
-func (n *Node) acceptReboot(req *queuedRequest, endTurn func()) (*reboot, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// admitRebootLocked returns an error unless the node can take a reboot, a rewind or a rebase now.
+func (n *Node) admitRebootLocked(req *queuedRequest) error {
 	a := n.actors[req.Record.UID]
 	// A reboot is a way out for a stop or a drain that waits for an actor's guest, or for its start.
 	isHere := a != nil && (a.published != nil || a.starting.fence == req.Fence())
 	if err := n.declinesLocked(); err != nil && !isHere {
+		return err
+	}
+	if a != nil && a.reboot != nil {
+		return &peer.TurnedBack{Reason: peer.Busy, Detail: a.withSaveErrLocked("an earlier reboot was still being saved")}
+	}
+	return req.ctx.Err()
+}
+
+// acceptReboot hands a reboot to its actor, and interrupts whatever could keep the actor's goroutine from seeing it.
+func (n *Node) acceptReboot(req *queuedRequest, endTurn func()) (*reboot, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := n.admitRebootLocked(req); err != nil {
 		return nil, err
 	}
-	switch {
-	case req.ctx.Err() != nil:
-		return nil, req.ctx.Err()
-	case a == nil:
+	a := n.actors[req.Record.UID]
+	if a == nil {
 		a = n.addActorLocked(req.Record)
-	case a.reboot != nil:
-		return nil, &peer.TurnedBack{Reason: peer.Busy, Detail: a.withSaveErrLocked("an earlier reboot was still being saved")}
 	}
 	rb := &reboot{saveRequest: newSaveRequest(a, req), from: req.Record, endTurn: endTurn}
 	a.reboot = rb

@@ -37,7 +37,8 @@ func (ts Templates) PlanRebase(ctx context.Context, rec actor.Record, name, snap
 	if t.Snapshot || t.Replaced && !t.Copy || actor.IsBuilders(t.Name) {
 		return actor.Onto{}, actor.Errorf(actor.Conflict, "%q is a snapshot, an earlier build or a step of one: make a template of it", name)
 	}
-	if _, err := ts.Get(ctx, snapshot); actor.CodeOf(err) != actor.NotFound {
+	// One of the actor's own may be the work of an earlier copy of this call, which the router finds out.
+	if taken, err := ts.Get(ctx, snapshot); actor.CodeOf(err) != actor.NotFound && taken.Origin.Source != rec.UID {
 		return actor.Onto{}, cmp.Or(err, snapshotTaken(snapshot))
 	}
 	accounts, err := ts.r.Tenants().Owning(ctx, rec.ID, actor.ID(snapshot))
