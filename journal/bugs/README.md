@@ -113,6 +113,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DSG-7](DSG-7.md): A rebased E2B sandbox still reached its old template's hosts.
 - [DSG-8](DSG-8.md): Retention deleted a sandbox that was in use.
 - [DSG-13](DSG-13.md): A tenant's rewind brought back memory and a host that an admin had withdrawn.
+- [DSG-2](DSG-2.md): A rebase's trial acknowledged a job that was then in no file.
+- [DSG-3](DSG-3.md): A rebase that waited for a missing cold pack locked its actor.
+- [DSG-4](DSG-4.md): A node that was cut off from the store took a reboot, and kept the actor.
+- [DSG-6](DSG-6.md): A refused rewind had undone answered requests.
+- [DSG-10](DSG-10.md): A rebase with a known key and other paths was told that it was done.
+- [DSG-11](DSG-11.md): A refused rebase let two serial requests run at once.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
@@ -560,6 +566,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPN-3](OPN-3.md): A tenant that was never allowed the privilege got a guest that had booted with it.
 - [OPN-4](OPN-4.md): An actor that was created privileged could not mount once it was back as it was created.
 - [OPN-7](OPN-7.md): A rewind to a snapshot from before format 10 gave a rebased actor the wrong template.
+- [OPN-2](OPN-2.md): After a rewind, a running E2B sandbox stood still.
 - [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
 - [OPR-2](OPR-2.md): A token from after the backup worked in the restored cluster, and could not be revoked.
 - [OPR-3](OPR-3.md): One rotten bit cost a whole pack in a growth, a backup or a restore.
@@ -621,6 +628,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
 - [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
 - [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
+- [RCR-6](RCR-6.md): A lone router answered a rewind only after a lease, if its node stalled.
 - [RCR-1](RCR-1.md): A request ran after one that had reached another router later, since its node forgave the delay.
 - [REA-1](REA-1.md): A pipelined request ran after a later one of its own burst.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
@@ -746,6 +754,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-6](STR-6.md): A restored actor never went cold again, and yet needed the bucket to wake.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
 - [SUI-2](SUI-2.md): Four planted bugs were no longer caught.
+- [SUS-4](SUS-4.md): One tenant's failing rebases kept another tenant's actor from serving.
+- [SUS-5](SUS-5.md): A rebase's trial kept the hosts and the privilege that a call had taken away.
+- [SUS-6](SUS-6.md): A trial's processor time and traffic were in nobody's usage.
 - [TEN-1](TEN-1.md): One call of 595 bytes ran a node out of memory.
 - [TEN-2](TEN-2.md): An image's very large configuration ran a node out of memory.
 - [TEN-3](TEN-3.md): A step could have the node keep all that it wrote.
