@@ -122,7 +122,7 @@ type Error struct {
 	NeedsReboot bool
 	// PutBack is set if the whole cluster has gone back to a time before the client's last answer. See Client.AcceptPutBack.
 	PutBack bool
-	// InPart is set with RolledBack if the actor may have finished the request after its crash. A new id could then do its work twice.
+	// InPart is set with RolledBack if the actor may have done some or all of the request. A new id could then do its work twice.
 	InPart bool
 
 	cause error

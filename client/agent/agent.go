@@ -134,7 +134,7 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 			case client.AlreadyRan:
 				return nil, errAnswerLost
 			case client.RolledBack, client.StateLost:
-				return nil, ErrRolledBack
+				return nil, c.explainUndone(ctx, err)
 			case "port_closed":
 				return nil, ErrNoAgent
 			case client.NotDelivered, client.Overloaded, client.Unconfirmed:
@@ -169,6 +169,17 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 func mayHaveRun(refusal error) error {
 	detail := "it is not known whether the call had its effect: " + refusal.Error()
 	return &client.Error{Status: http.StatusGatewayTimeout, Code: client.Unconfirmed, Detail: detail}
+}
+
+// explainUndone returns ErrRolledBack, unless the refusal is of a call that was cut off before its answer, with no crash.
+func (c *Client) explainUndone(ctx context.Context, refusal error) error {
+	if e, ok := errors.AsType[*client.Error](refusal); ok && e.InPart {
+		a, err := c.API.Actor(ctx, c.Actor)
+		if err == nil && strconv.FormatUint(a.Rollbacks, 10) == cmp.Or(c.expectedRollbacks, "0") {
+			return mayHaveRun(refusal)
+		}
+	}
+	return ErrRolledBack
 }
 
 func (c *Client) waitLimit() time.Duration { return cmp.Or(c.Wait, retryLimit) }

@@ -34,7 +34,7 @@ type Error struct {
 	Detail string
 	// NeedsReboot is set if the actor's memory cannot be restored or run, so that to try again is of no use.
 	NeedsReboot bool
-	// InPart is set with RolledBack if the restored guest has the start of the request, and so may have finished it.
+	// InPart is set with RolledBack if the guest may have done some or all of the request.
 	InPart bool
 	// AsleepAt is set if a stream that can be resumed has ended because its actor went to sleep.
 	AsleepAt *Position

@@ -4,16 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/policy/ownership"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 )
-
-// firedEarlyBy is how far ahead of this node's clock that of a node which has fired a timer may be. It is a judgement.
-const firedEarlyBy = time.Minute
 
 // forks implements router.Forks.
 type forks struct{ d *daemon }
@@ -35,7 +31,7 @@ func (f forks) PlanFork(ctx context.Context, rec actor.Record, want actor.ForkTa
 
 // unserved implements registry.Forks.Unserved, by looking for the calls' ids in the head's ledger.
 func (f forks) unserved(ctx context.Context, rec actor.Record, timers []actor.Timer) ([]actor.Timer, error) {
-	mayHaveFired := func(t actor.Timer) bool { return t.Do == actor.DoCall && time.Until(t.At) < firedEarlyBy }
+	mayHaveFired := func(t actor.Timer) bool { return t.Do == actor.DoCall } // Its time says nothing, since a firing puts that off.
 	if f.d.engine == nil || rec.Head.Root.IsZero() || !slices.ContainsFunc(timers, mayHaveFired) {
 		return timers, nil
 	}

@@ -31,7 +31,7 @@ type Registry interface {
 	KeepWakeTimer(ctx context.Context, rec actor.Record) error
 	SetWakeTimer(ctx context.Context, rec actor.Record, at time.Time) error
 	SetComeBackTimer(ctx context.Context, rec actor.Record, at time.Time, hold actor.Hold) error
-	Lost(ctx context.Context, rec actor.Record) ([]actor.SeqRange, error)
+	WithLostPages(ctx context.Context, rec actor.Record) (actor.Record, error)
 	BuildRetired(ctx context.Context, build string) (bool, error)
 	RaiseSpent(ctx context.Context, t actor.Tenant, rec actor.Record) error
 }

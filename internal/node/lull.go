@@ -26,6 +26,16 @@ func (a *localActor) followLull(v view) {
 	}
 }
 
+// markPoll comes before a stopped guest is continued. It returns false if the incarnation has ended.
+// A turn that the network has caused is no poll. Either a request or a call has marked the record, or the node is closing a connection.
+func (a *localActor) markPoll(v view) bool {
+	if !v.Background.On || !v.WakesByItself() {
+		return true
+	}
+	a.inc.lull.NotePoll()
+	return a.inc.marked() || a.markHeld()
+}
+
 func (a *localActor) sampleLull(now time.Time) {
 	tally := a.instance.Tally()
 	a.inc.lull.Sample(now, a.instance.CPUTime(), tally.Changes)

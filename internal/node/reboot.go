@@ -216,7 +216,6 @@ func (a *localActor) startsHalted(fence actor.Fence) bool {
 func (rb *reboot) halt() {
 	a := rb.local
 	inc := a.inc
-	inc.noteUnread()
 	a.node.mu.Lock()
 	inc.holdUntil = time.Time{}
 	a.unsaveableSince = time.Time{} // The files alone may be saveable.

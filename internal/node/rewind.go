@@ -64,6 +64,6 @@ func (c rewindingCut) lostAgain(ctx context.Context, lacks []actor.Seq) ([]actor
 	if c.rec.LastReboot == 0 {
 		return nil, nil
 	}
-	lost, err := c.registry.Lost(ctx, c.rec)
-	return actor.Without(ownership.Ranges(lacks), lost), err
+	rec, err := c.registry.WithLostPages(ctx, c.rec)
+	return actor.Without(ownership.Ranges(lacks), rec.Lost), err
 }

@@ -41,6 +41,9 @@ func (a *localActor) preempt() {
 
 // continueGuest lets a stopped guest run on the worker that it has been given. If a request is about to be delivered, that is a wake.
 func (a *localActor) continueGuest(v view) {
+	if !a.markPoll(v) {
+		return
+	}
 	a.instance.BatchTrickles(v.oversubscribed)
 	report := wakeReport{unused: true, from: "memory", began: time.Now()}
 	if a.aside() {

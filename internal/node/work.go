@@ -11,6 +11,7 @@ import (
 // So does the refusal of a closed port. Outbound traffic and a reader of the log wait for the mark at the gate.
 // So no client can tell a guest that is lost with no mark from one that was frozen at its cut.
 // That spares a server which only wakes to poll a rollback that would have lost nothing.
+// A background actor is never frozen for being idle, so there each poll marks the record too. See lull.go.
 // journal/unheld-work.md compares the other designs.
 
 // Tally counts what a guest has done since its instance started. It is described at gvisor.Tally.

@@ -66,8 +66,7 @@ func TestACrashCountsWhatWasComputedInTheBackground(t *testing.T) {
 }
 
 // The guest wakes by itself after its checkpoint, and changes only its memory. No client has seen that.
-// This is F3 of the failure model.
-func TestACrashThatUndoesOnlyUnseenLightWorkRaisesOnlyTheEpoch(t *testing.T) {
+func TestACrashCountsLightWorkInTheBackground(t *testing.T) {
 	t.Parallel()
 	guests := make(chan *nodetest.Instance, 1)
 	g := newRig(t, 1, 1, roomToStayAwake, func(cfg *node.Config) {
@@ -88,11 +87,9 @@ func TestACrashThatUndoesOnlyUnseenLightWorkRaisesOnlyTheEpoch(t *testing.T) {
 	g.await(guest.Stopped)
 	close(tick)
 	g.awaitClosing(worked)
-	before := g.record(w.ID)
 	g.check(g.fence(w.ID))
-	g.want(g.do(0, durableCall(w.ID, "2", "/")), "1 2")
-	if after := g.record(w.ID); after.Rollbacks != 0 || after.Head.Epoch <= before.Epoch {
-		t.Errorf("a crash in epoch %d led to checkpoint %d, and %d rollbacks", before.Epoch, after.Head.Epoch, after.Rollbacks)
+	if g.record(w.ID).Rollbacks == 0 {
+		t.Error("the guest had run since its checkpoint, and no rollback was counted")
 	}
 }
 

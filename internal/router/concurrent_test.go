@@ -143,7 +143,7 @@ func TestAPauseCutsAnOpenRequestAsItWouldAStream(t *testing.T) {
 	if open := g.record(id).Open; len(open) > 0 {
 		t.Errorf("%v are still open", open)
 	}
-	g.wantError(g.do(0, concurrent(id, "poll", "/block")), actor.AlreadyRan)
+	g.wantInPart(id, 1, g.do(0, concurrent(id, "poll", "/block")))
 }
 
 func TestADrainLetsInTheRequestThatEndsALongPoll(t *testing.T) {

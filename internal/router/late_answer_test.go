@@ -71,7 +71,7 @@ func TestAnAnswerThatEndsDuringACutIsNotInThatCheckpoint(t *testing.T) {
 			}
 			if crashes {
 				g.wantError(durable(), actor.Interrupted)
-				g.wantError(durable(), actor.AlreadyRan)
+				g.wantInPart(a, 1, durable())
 				return
 			}
 			g.want(durable(), "saved")

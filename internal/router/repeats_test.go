@@ -31,12 +31,11 @@ func TestARequestThatNeverReachedItsGuestIsNotSaidToHaveRun(t *testing.T) {
 			g.runtime.Backlogged.Store(true)
 			unsent := g.start(0, concurrent(id, "unsent", "/"))
 			g.await(func() bool { return g.record(id).Seq == 2 })
-			cut := &Request{ID: id, Kind: kind, Wait: 2 * time.Second, Reboot: actor.Reboot{Key: 1}}
-			g.await(func() bool { return g.do(0, new(*cut)).err == nil })
+			g.cutOff(id, kind)
 			g.wantError(<-unsent, actor.Interrupted)
 			g.runtime.Backlogged.Store(false)
 			g.wantError(g.do(0, concurrent(id, "unsent", "/")), actor.RolledBack)
-			g.wantError(g.do(0, concurrent(id, "poll", "/block")), actor.AlreadyRan)
+			g.wantInPart(id, 1, g.do(0, concurrent(id, "poll", "/block")))
 		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/node"
@@ -49,6 +48,7 @@ func TestARequestThatItsGuestNeverReadIsNotSaidToHaveRun(t *testing.T) {
 	}{
 		"a reboot, and a serial request":     {cut: peer.Reboot},
 		"a reboot, and a concurrent request": {cut: peer.Reboot, port: 3000},
+		"a pause, and a concurrent request":  {cut: peer.Pause, port: 3000},
 		"a pause, and a large body":          {cut: peer.Pause, port: 3000, size: 32 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,12 +72,9 @@ func TestARequestThatItsGuestNeverReadIsNotSaidToHaveRun(t *testing.T) {
 			first := g.start(0, new(*pay))
 			g.await(written.Load)
 			busy.Store(false)
-			cut := &Request{ID: id, Kind: c.cut, Wait: 2 * time.Second, Reboot: actor.Reboot{Key: 1}}
-			g.await(func() bool { return g.do(0, new(*cut)).err == nil })
+			g.cutOff(id, c.cut)
 			g.wantError(<-first, actor.Interrupted)
-			if repeat := g.do(0, pay); !actor.IsInPart(repeat.err) {
-				t.Errorf("the repeat is told: %v", repeat.err)
-			}
+			g.wantInPart(id, 2, g.do(0, pay))
 		})
 	}
 }

@@ -32,6 +32,16 @@ func TestACrashCountsTheRarerWaysToChangeAFile(t *testing.T) {
 	}
 }
 
+func TestACrashCountsAChangeInATmpfs(t *testing.T) {
+	t.Parallel()
+	c := ownCluster(t, 2, guest)
+	rollbacks := map[string]uint64{"create-in-ram": 1, "write-in-ram": 1, "truncate-in-ram": 1, "unlink-in-ram": 1, "store-in-ram": 1,
+		"load-in-ram": 0, "anonymous-store": 0}
+	for deed, want := range rollbacks {
+		t.Run(deed, func(t *testing.T) { wantRollbacksAfter(t, c, deed, want) })
+	}
+}
+
 // wantRollbacksAfter has a guest that has been saved do a deed, and exit.
 func wantRollbacksAfter(t *testing.T, c *rig.Cluster, deed string, want uint64) {
 	a := newActor(t, c, "guest")

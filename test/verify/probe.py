@@ -309,8 +309,7 @@ def streams_across_a_kill(c):
         c.restart(node)
     r = a.call(via=via, Torpor_Wait="30s")
     claim("the streams' lost work is counted, in a higher epoch", r.h["epoch"] > sse.h["epoch"] and r.h["rollbacks"] == 1, (seen, r))
-    kept = "ws" in a.call("/notes", via=via).json()["notes"]
-    claim("the WebSocket's id is spent", (r := websocket(a, via=via, Idempotency_Key="ws")).error == ("already_ran" if kept else "rolled_back"), r)
+    claim("the WebSocket's id is spent", (r := websocket(a, via=via, Idempotency_Key="ws")).error == "rolled_back", r)
     if len(c.routers) > 1:
         c.restart(node)
 

@@ -281,7 +281,7 @@ func (c *agentCall) askWithRetries(ctx context.Context, req peer.Request, onLarg
 			streaming = true
 			return onLarge(e)
 		})
-		if actor.CodeOf(err) == actor.AlreadyRan && mayRunTwice(req) {
+		if (actor.CodeOf(err) == actor.AlreadyRan || actor.IsInPart(err)) && mayRunTwice(req) { // The next attempt meets any rollback.
 			req.Key = rand.Text()
 			continue
 		}
@@ -336,7 +336,11 @@ func (f *clientResponse) passPlain(a peer.Event) error {
 func (s *Server) translateError(ctx context.Context, ws registry.Workspace, to client, err error) error {
 	switch actor.CodeOf(err) {
 	case actor.StateLost, actor.RolledBack:
-		return s.reportCrash(ctx, ws, to)
+		crash := s.reportCrash(ctx, ws, to)
+		if report, ok := crash.(*crashReport); ok && actor.IsInPart(err) && report.rollbacks == ws.Told {
+			return actor.Errorf(actor.Unconfirmed, "it is not known whether the call ran: it was cut off before its answer")
+		}
+		return crash
 	case actor.AlreadyRan:
 		return actor.Errorf(actor.AlreadyRan, "the call ran, but its answer was lost when the sandbox slept or moved: do not repeat it blindly")
 	case actor.Unconfirmed, actor.Interrupted:

@@ -44,6 +44,11 @@ var lawful = map[string]func(*story){
 		a.Answer = Answer{Status: 504, Code: "unconfirmed"}
 		s.refuse(a.Key, "already_ran")
 	},
+	"a request that was cut off before its response": func(s *story) {
+		a := s.call()
+		a.Answer = Answer{Status: 502, Code: "interrupted"}
+		s.refuse(a.Key, "rolled_back").RanInPart = true
+	},
 	"old output passed on late": func(s *story) {
 		s.call()
 		old, made := s.tip, s.now
@@ -246,6 +251,11 @@ var planted = []struct {
 	{"a replay for another body", ErrProtocol, "explains", func(s *story) { s.replay(s.call()).Variant = 1 }},
 	{"a forgotten answer", ErrProtocol, "had to be kept", func(s *story) { s.refuse(s.call().Key, "already_ran") }},
 	{"a false rolled_back", ErrProtocol, "lived on", func(s *story) { s.refuse(s.call().Key, "rolled_back") }},
+	{"a repeat that denies in_part", ErrRollback, "undone in part", func(s *story) {
+		a := s.call()
+		s.view(Get).InPart = []Range{{First: a.Seq, Last: a.Seq}}
+		s.replay(a)
+	}},
 	{"a false already_ran", ErrProtocol, "explains", func(s *story) { s.refuse("k", "already_ran") }},
 	{"a false key_reused", ErrProtocol, "explains", func(s *story) { s.refuse(s.call().Key, "key_reused") }},
 	{"a false state_lost", ErrProtocol, "was right", func(s *story) { s.refuse("k", "state_lost").Expect = new(s.losses) }},

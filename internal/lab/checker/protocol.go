@@ -97,10 +97,16 @@ func (l *actorHistory) checkRepeat(op *Op) {
 		return
 	}
 	if op.Code == "rolled_back" {
-		if first.alive > op.Answered {
+		// A crash may come back to the middle of any response but a durable one that has ended.
+		endedDurably := first.op.Durable && first.op.OK() && first.op.Failure == ""
+		if first.alive > op.Answered && (!op.RanInPart || endedDurably) {
 			l.fail(ErrProtocol, "%s, but the effects of %s lived on", op, first)
 		}
 		return
+	}
+	listed := func(get *Op) bool { return get.Kind == Get && get.Ended < op.Sent && lists(get.InPart, first.Seq) }
+	if i := slices.IndexFunc(l.views, listed); i >= 0 {
+		l.fail(ErrRollback, "%s hides that %s lists %s as undone in part", op, l.views[i], first)
 	}
 	if first.lostBy != nil && first.lostBy.seen < op.Sent {
 		l.fail(ErrRollback, "%s hides that %s was undone", op, first)

@@ -123,6 +123,7 @@ type guestConn interface {
 	node.OrderedConn
 	node.QueuedConn
 	node.ReusableConn
+	Connection() network.Connection
 	CloseWrite() error
 	Abort()
 }

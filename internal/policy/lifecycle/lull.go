@@ -4,7 +4,8 @@ import "time"
 
 // A background actor is in a lull while its programs only wait and poll, as a coding agent does between two prompts.
 // It changes no file, shows nothing, hears nothing and computes little. Its checkpoints are then put off, and its timers are batched.
-// Both end with the first sign of work. journal/idle-sandboxes.md has the measurements behind these values.
+// Both end with the first sign of work. A poll is none, but it may change memory, so a crash that undoes one counts as a rollback.
+// journal/idle-sandboxes.md has the measurements behind these values.
 const (
 	// A guest computes little while it uses under lullPercent of a core, in bursts of at most longComputing.
 	lullPercent   = 3
@@ -24,6 +25,7 @@ type Lull struct {
 	since      time.Time // since is the time of the last sign of work.
 	cutAt      time.Time // cutAt is when the latest cut began.
 	computedAt time.Time // computedAt is when the guest was last found to have computed for long.
+	polled     bool      // polled is set if the guest has woken by itself since the latest cut.
 
 	// These are as of the last sample. excess is the processor time that the guest has lately used beyond its share.
 	sampledAt    time.Time
@@ -59,6 +61,18 @@ func (l *Lull) NoteCut(began time.Time, used time.Duration) {
 	l.cutAt = began
 	l.used = used
 	l.excess = 0
+	l.polled = false
+}
+
+// NotePoll notes that the guest has woken by itself.
+func (l *Lull) NotePoll() { l.polled = true }
+
+// PolledSinceCut reports whether the guest has woken by itself since its latest cut.
+func (l *Lull) PolledSinceCut() bool { return l.polled }
+
+// WakesByItself reports whether a stopped guest has a reason to run that the network has not given it.
+func (f *Facts) WakesByItself() bool {
+	return f.Stopped() && !f.Turns.RunnableAt.IsZero() && f.LastInput.Before(f.Turns.stoppedAt)
 }
 
 // ComputedSinceCut reports whether the guest has computed for long since its latest cut.
@@ -73,13 +87,13 @@ func (f *Facts) LatelyWorked() bool { return f.Now.Sub(f.Lull.since) < quietFor 
 // PutOffCheckpoint returns the new time of a checkpoint that is due, if the guest has been in a lull ever since its latest cut.
 // It is put off by one interval at a time, so whatever work comes next is saved as soon as it would otherwise be.
 //
-// An open stream keeps the record marked as unsaved. Any other mark is for work, or takes one more checkpoint to clear.
+// An open stream or a poll keeps the record marked as unsaved. Any other mark is for work, or takes one more checkpoint to clear.
 func (f *Facts) PutOffCheckpoint(markedUnsaved bool) (dueAt time.Time, ok bool) {
 	inc := f.Inc
 	if !f.MayBeInLull() || inc.DueAt.IsZero() || f.Now.Before(inc.DueAt) {
 		return dueAt, false
 	}
-	unsaved := markedUnsaved && f.Background.Streams == 0 || !inc.UnsavedAt.IsZero() || inc.Awaited >= inc.Epoch
+	unsaved := markedUnsaved && f.Background.Streams == 0 && !f.Lull.polled || !inc.UnsavedAt.IsZero() || inc.Awaited >= inc.Epoch
 	latest := f.Lull.cutAt.Add(lullCheckpointEvery)
 	if unsaved || f.Lull.since.After(f.Lull.cutAt) || !f.Now.Before(latest) {
 		return dueAt, false

@@ -44,6 +44,36 @@ func (s *Sandbox) KeepsUnread() bool {
 	return keeps
 }
 
+// AwaitAnswers has the timers in the answers on some connections kept, even if nobody reads them. Each key names a request, and is not zero.
+// The other end is patch 0720-late-answers.
+func (s *Sandbox) AwaitAnswers(requests map[uint64]network.Connection) {
+	type openRequest struct {
+		connectionArg
+		Request uint64
+	}
+	var args []openRequest
+	for request, c := range requests {
+		args = append(args, openRequest{connectionArgOf(c), request})
+	}
+	_ = s.ask("AwaitAnswers", args, nil) // The next save reports a sandbox that has failed.
+}
+
+// LateAnswer is the timers of an answer to a request of AwaitAnswers.
+type LateAnswer struct {
+	Request uint64
+	At      int64 // At is when the guest wrote them, in Unix nanoseconds.
+	Timers  []string
+}
+
+// TakeLateAnswers returns those that the guest has written since the last call. An older build has none.
+func (s *Sandbox) TakeLateAnswers() (answers []LateAnswer, _ error) {
+	err := s.ask("TakeLateAnswers", struct{}{}, &answers)
+	if _, refused := err.(refusal); refused {
+		return nil, nil
+	}
+	return answers, err
+}
+
 // ask makes a call to the sentry that changes nothing in the Sandbox.
 func (s *Sandbox) ask(method string, arg, result any) error {
 	s.mu.Lock()

@@ -198,6 +198,9 @@ func (c *conn) CloseWrite() error {
 	return c.TCPConn.CloseWrite()
 }
 
+// Connection names the connection as the guest knows it.
+func (c *conn) Connection() Connection { return c.id }
+
 // Abort resets the connection.
 func (c *conn) Abort() { c.ep.Abort() }
 

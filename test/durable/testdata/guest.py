@@ -28,6 +28,10 @@ os.mkdir("/tmp/empty")
 libc = ctypes.CDLL(None)
 PUNCH_HOLE = 3
 in_ram = os.open("/dev/shm/file", os.O_RDWR | os.O_CREAT)
+os.write(in_ram, bytes(4096))
+mapped_ram = mmap.mmap(in_ram, 4096)
+mapped_ram[0] = 1
+anonymous = mmap.mmap(-1, 4096)
 
 
 def say():
@@ -118,6 +122,13 @@ DEEDS = {
     "read-into-mapping": lambda: os.readv(source, [mapped]),
     "load": lambda: mapped[0],
     "private-store": lambda: private.write(b"x"),
+    "create-in-ram": lambda: open("/dev/shm/new", "w").close(),
+    "write-in-ram": lambda: os.pwrite(in_ram, b"x", 0),
+    "truncate-in-ram": lambda: os.ftruncate(in_ram, 8192),
+    "unlink-in-ram": lambda: os.unlink("/dev/shm/file"),
+    "store-in-ram": lambda: mapped_ram.write(mapped_ram[:1]),
+    "load-in-ram": lambda: mapped_ram[0],
+    "anonymous-store": lambda: anonymous.write(b"x"),
     "fuse-fsync": lambda: os.fsync(open_on_fuse("file", os.O_RDWR)),
     "fuse-fsync-folder": lambda: os.fsync(open_on_fuse(".", os.O_RDONLY)),
     "fuse-syncfs": lambda: libc.syncfs(open_on_fuse("file", os.O_RDWR)),

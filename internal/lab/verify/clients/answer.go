@@ -93,6 +93,11 @@ func (r reader) fields(body []byte, want map[string]any) {
 func (r reader) problem(body []byte) {
 	r.text("Torpor-Error")
 	r.fields(body, map[string]any{"detail": &r.Detail})
+	var optional struct {
+		InPart bool `json:"in_part"`
+	}
+	json.Unmarshal(body, &optional) // fields has noted a body that is no JSON
+	r.RanInPart = optional.InPart
 	if kind := r.header.Get("Content-Type"); !strings.HasPrefix(kind, "application/problem+json") {
 		r.flaw("an error is of type %q", kind)
 	}
