@@ -126,11 +126,11 @@ const (
 
 // Answer is a response, as far as it came.
 type Answer struct {
-	Status     int    `json:"status,omitempty"`
-	Code       string `json:"code,omitempty"`
-	Detail     string `json:"detail,omitempty"`
+	Status int    `json:"status,omitempty"`
+	Code   string `json:"code,omitempty"`
+	Detail string `json:"detail,omitempty"`
 	// RanInPart is the field in_part of an error.
-	RanInPart bool `json:"ran_in_part,omitempty"`
+	RanInPart  bool   `json:"ran_in_part,omitempty"`
 	Epoch      uint64 `json:"epoch,omitempty"`
 	Checkpoint uint64 `json:"checkpoint,omitempty"`
 	Seq        uint64 `json:"seq,omitempty"`
