@@ -13,6 +13,8 @@ type Reboot struct {
 	Command []string // as in Record
 	// Rewind, unless it is zero, gives up the files too. The actor gets a snapshot's memory and files in their place.
 	Rewind Rewind `json:",omitzero"`
+	// Split is the snapshot's Template.Split. No fallback is split.
+	Split Split `json:",omitempty"`
 	// ToFallback is set if Rewind is one of the actor's fallbacks. No pin keeps that, so the node must find it in the record.
 	ToFallback bool `json:",omitempty"`
 	// Hold is the registry's key that keeps the snapshot's checkpoint. The rewind is committed only while that exists.

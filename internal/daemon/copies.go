@@ -53,6 +53,7 @@ func (c *copier) store(ctx context.Context, uid actor.UID, source actor.Template
 	defer func() { <-c.running }()
 	saved, err := c.d.runtime.CopyTemplate(ctx, uid, source)
 	t := actor.Template{Spec: source.Spec, Root: saved.Root, Build: source.Build, Lasting: saved.Lasting, Created: time.Now().UTC()}
+	t.Split = source.Split
 	return t, saved.Dropped, err
 }
 

@@ -35,7 +35,7 @@ func (t transfers) Export(ctx context.Context, w io.Writer, e registry.Export, w
 	if !form.OnlyFiles {
 		h := actorfile.Header{
 			Template: what.Template.Name, Spec: what.Template.Spec, Build: image.Build(), Lasting: e.Lasting,
-			Seq: e.Seq, Labels: what.Labels, Timers: e.Timers,
+			Seq: e.Seq, Labels: what.Labels, Timers: e.Timers, Split: e.Split,
 		}
 		undone, err := t.d.registry.Exports().Undone(ctx, e)
 		if err != nil {
@@ -66,6 +66,9 @@ func (t transfers) Import(ctx context.Context, id actor.ID, file io.Reader, with
 	r.Spec.EgressHeaders = nil // A file must not name this cluster's secrets.
 	in := registry.Import{ID: id, Seq: r.Seq, Timers: r.Timers, Labels: r.Labels}
 	in.Template = actor.Template{Name: r.Template, Spec: r.Spec, Build: r.Build, Lasting: r.Lasting}
+	if r.Build != "" && actor.WrittenFormat() >= 11 {
+		in.Template.Split = r.Split.OfCopy()
+	}
 	return t.store(ctx, in, func(template *actor.Template) (instance.SavedTemplate, error) {
 		if err := t.checkBuild(ctx, r.Build); err != nil {
 			return instance.SavedTemplate{}, err

@@ -92,6 +92,7 @@ func (inc *incarnation) recordCrash(cause error) {
 		step = ownership.FailRestore(inc.rec, shortCause, time.Now())
 	case errors.Is(cause, actor.ErrExited), errors.Is(cause, actor.ErrOutOfMemory):
 		life := ownership.Life{Asked: inc.rec.Seq > inc.activated.Seq, PastHead: inc.awake.read() - inc.awakeAtHead}
+		life.CalledOut = inc.calledOut.Load()
 		step = ownership.Exit(inc.rec, life, shortCause, time.Now())
 		end = timeline.Crashed
 	case inc.instance == nil: // The guest never started, so one that had given way has yet to come back.

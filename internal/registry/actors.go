@@ -146,6 +146,7 @@ func (as Actors) writeCreation(ctx context.Context, accounts Accounts, rec actor
 func newRecord(id actor.ID, t actor.Template, floor actor.Fence) actor.Record {
 	rec := actor.Record{ID: id, UID: schema.NewActorUID(t.UID), Template: t.Name, Fence: floor, Born: time.Now().Unix()}
 	rec.Cooled.NeedsTier = namesColdPack(t)
+	rec.Split = t.Split
 	return rec
 }
 

@@ -30,6 +30,8 @@ type Export struct {
 	Until     time.Time
 	// Timers has those that the checkpoint remembers.
 	Timers []actor.Timer `json:",omitempty"`
+	// Split is as in actor.Template.
+	Split actor.Split `json:",omitzero"`
 
 	began int64 // began is the revision of the step that pinned the checkpoint. Get sets it.
 }
@@ -44,6 +46,7 @@ func (r *Registry) Exports() Exports { return Exports{r} }
 func beginExport(source actor.Record, plan ownership.ForkPlan) []*pb.RequestOp {
 	e := Export{Name: plan.Export, Actor: source.UID, Seq: source.Settled, Rollbacks: source.Rollbacks, Until: time.Now().Add(ExportLasts)}
 	e.Head = actor.Head{Epoch: source.Head.Epoch, Root: plan.Root, Build: plan.Build, Lasting: plan.Lasting}
+	e.Split = source.Split.OfCopy()
 	e.Timers = withoutEpochs(plan.Timers)
 	return kv.Do(
 		kv.Put(exportKey(e.Name), kv.EncodeJSON(e)),

@@ -119,6 +119,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Fence:    floorOf(source.Fence),
 			LastNode: source.LastNode,
 			Head:     actor.Head{Root: b.Root, Build: b.Build, Lasting: b.Lasting},
+			Split:    source.Split.OfCopy(),
 			Origin:   origin,
 			Limits:   source.Limits.With(b.Limits.To),
 			Command:  source.Command,
@@ -151,6 +152,9 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Created: time.Now().UTC(),
 		}
 		t.E2BName = b.E2BName
+		if actor.WrittenFormat() >= 11 {
+			t.Split = source.Split.OfCopy()
+		}
 		t.OfTemplate, t.OfTemplateUID = source.Template, source.TemplateUID
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, kv.Absent(schema.TemplatePrefix+t.Name), kv.Absent(schema.FamilyKey(t.UID)))

@@ -97,6 +97,7 @@ func (fk Forks) PlanRewind(ctx context.Context, rec actor.Record,
 		if resp.Succeeded {
 			to.Hold = []byte(key)
 			to.Timers = t.Timers
+			to.Split = t.Split
 			to.Rewind = actor.Rewind{Epoch: t.Origin.Checkpoint, Root: t.Root, Build: t.Build, Lasting: t.Lasting}
 			return to, func(ctx context.Context) { _, _ = fk.r.Run(ctx, kv.Del(key)) }, nil // If that fails, Unpin removes the key.
 		}

@@ -32,6 +32,7 @@ type storedTemplate struct {
 	Of      actor.ID      `json:",omitzero"`
 	HasRun  bool          `json:",omitzero"`
 	Timers  []actor.Timer `json:",omitzero"`
+	Split   actor.Split   `json:",omitzero"`
 
 	OfTemplate    string    `json:",omitzero"`
 	OfTemplateUID actor.UID `json:",omitzero"`
@@ -62,6 +63,7 @@ func encodeTemplate(t actor.Template) []byte {
 		Of:      t.Of,
 		HasRun:  t.HasRun,
 		Timers:  t.Timers,
+		Split:   t.Split,
 
 		OfTemplate:    t.OfTemplate,
 		OfTemplateUID: t.OfTemplateUID,
@@ -88,6 +90,7 @@ func decodeTemplate(row *mvccpb.KeyValue) (actor.Template, error) {
 		Of:       t.Of,
 		HasRun:   t.HasRun || t.mayHoldAnImport(),
 		Timers:   t.Timers,
+		Split:    t.Split,
 		Origin:   t.Origin,
 
 		OfTemplate:    t.OfTemplate,

@@ -51,7 +51,10 @@ func TestFallbacksMoveOnThoughEveryRequestIsSplit(t *testing.T) {
 }
 
 func TestASplitHeadGetsOneTry(t *testing.T) {
-	exit := func(r actor.Record) actor.Record { return Exit(r, Life{Asked: true}, "exit 1", time.Now()).Record }
+	exitAfter := func(life Life) func(actor.Record) actor.Record {
+		return func(r actor.Record) actor.Record { return Exit(r, life, "exit 1", time.Now()).Record }
+	}
+	exit := exitAfter(Life{Asked: true, CalledOut: true})
 	crash := func(r actor.Record) actor.Record { return Abandon(r).Record }
 	refused := func(r actor.Record) actor.Record { return FailRestore(r, "no RAM", time.Now()).Record }
 	wake := func(r actor.Record) actor.Record { return Activate(r, ann).Record }
@@ -74,6 +77,8 @@ func TestASplitHeadGetsOneTry(t *testing.T) {
 		"so does the restored one":          {steps(exit, wake, exit), true},
 		"it exits after its node's crash":   {steps(crash, wake, deliver, exit), true},
 		"it is saved before it answers":     {steps(crash, wake, save, exit), true},
+		"it exits with no request":          {steps(crash, wake, exitAfter(Life{})), true},
+		"a request ends it, with no call":   {steps(crash, wake, deliver, exitAfter(Life{Asked: true})), false},
 		"it has answered":                   {steps(crash, wake, deliver, save, exit, wake, exit), false},
 		"only its nodes crash":              {steps(crash, wake, crash, wake, crash), false},
 		"its restore fails":                 {steps(crash, wake, refused), false},

@@ -54,6 +54,8 @@ type Header struct {
 	// Build and Lasting are as in actor.Head.
 	Build   string `json:"build,omitempty"`
 	Lasting int64  `json:"lasting,omitempty"`
+	// Split is as in actor.Template.
+	Split actor.Split `json:"split,omitzero"`
 	// Seq is the last request that the guest can remember.
 	Seq    actor.Seq         `json:"seq"`
 	Labels map[string]string `json:"labels,omitempty"`

@@ -1342,6 +1342,7 @@ type Reboot struct {
 	Key           uint64                 `protobuf:"varint,1,opt,name=key" json:"key,omitempty"`
 	Command       []string               `protobuf:"bytes,2,rep,name=command" json:"command,omitempty"`
 	Rewind        *Rewind                `protobuf:"bytes,3,opt,name=rewind" json:"rewind,omitempty"`
+	Split         uint64                 `protobuf:"varint,18,opt,name=split" json:"split,omitempty"`
 	ToFallback    bool                   `protobuf:"varint,4,opt,name=to_fallback,json=toFallback" json:"to_fallback,omitempty"`
 	Hold          []byte                 `protobuf:"bytes,5,opt,name=hold" json:"hold,omitempty"`
 	Timers        []*Timer               `protobuf:"bytes,6,rep,name=timers" json:"timers,omitempty"`
@@ -1399,6 +1400,13 @@ func (x *Reboot) GetRewind() *Rewind {
 		return x.Rewind
 	}
 	return nil
+}
+
+func (x *Reboot) GetSplit() uint64 {
+	if x != nil {
+		return x.Split
+	}
+	return 0
 }
 
 func (x *Reboot) GetToFallback() bool {
@@ -5123,11 +5131,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x04call\x18\x06 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x120\n" +
 	"\x06limits\x18\b \x01(\v2\x18.torpor.peer.LimitChangeR\x06limits\x12+\n" +
-	"\x06expiry\x18\t \x01(\v2\x13.torpor.peer.ExpiryR\x06expiry\"\xe9\x01\n" +
+	"\x06expiry\x18\t \x01(\v2\x13.torpor.peer.ExpiryR\x06expiry\"\xff\x01\n" +
 	"\x06Reboot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12+\n" +
-	"\x06rewind\x18\x03 \x01(\v2\x13.torpor.peer.RewindR\x06rewind\x12\x1f\n" +
+	"\x06rewind\x18\x03 \x01(\v2\x13.torpor.peer.RewindR\x06rewind\x12\x14\n" +
+	"\x05split\x18\x12 \x01(\x04R\x05split\x12\x1f\n" +
 	"\vto_fallback\x18\x04 \x01(\bR\n" +
 	"toFallback\x12\x12\n" +
 	"\x04hold\x18\x05 \x01(\fR\x04hold\x12*\n" +
