@@ -1077,7 +1077,7 @@ components:
               code: {$ref: "#/components/schemas/Code"}
               detail: {type: string}
               needs_reboot: {type: boolean, description: "The actor's memory cannot be restored or run, so a retry is of no use."}
-              in_part: {type: boolean, description: "The actor may have finished the request after it was rolled back."}
+              in_part: {type: boolean, description: "The actor may have done some or all of the request."}
               put_back: {type: boolean, description: "The cluster has gone back to a time before the call's Torpor-Revision."}
 
   schemas:
@@ -1241,7 +1241,7 @@ components:
         lost: {type: array, items: {$ref: "#/components/schemas/SeqRange"}}
         in_part:
           type: array
-          description: The requests in whose middle a crash or a rewind has left the guest. It may have finished them since, even if `lost` has them.
+          description: The requests that ended with no response, or in whose middle a crash, a reboot or a rewind came. The guest may have finished them, even if `lost` has them.
           items: {$ref: "#/components/schemas/SeqRange"}
         group: {type: array, items: {type: string}, description: The nodes on whose machines its packs belong.}
         build: {type: string, description: "The sandbox build that its memory needs, if it has any."}

@@ -122,6 +122,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [catalog-model](catalog-model.md): models of the catalog, and a catalog with terms.
 - [node-log](node-log.md): a fenced log for each node.
 - [concurrent-requests](concurrent-requests.md): concurrent requests.
+- [fate-of-a-request](fate-of-a-request.md): when a repeat is told that its request ran.
 - [keepers](keepers.md): keepers: the log's disk, its wire and its hosts.
 - [silent-nodes](silent-nodes.md): giving up a silent node before its lease ends.
 - [grace](grace.md): letting a guest run on before a freeze or a commit.

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEachCopyOfASplitHeadGetsOneTry(t *testing.T) {
+	actor.NoteClusterFormat(actor.Format)
 	g := newTimerGuest(t)
 	r, ctx := g.r, g.ctx
 	head := actor.Head{Epoch: g.rec.Epoch, Root: rootAt(g.rec.UID, g.rec.Fence, 0), Build: "b"}

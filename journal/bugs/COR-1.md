@@ -35,3 +35,25 @@ A model that did not write the fix read it, and tried it on three nodes. It hold
 
 It found [COR-5](COR-5.md) beside it. One suspicion was not tried: the ledger is asked only about a timer that is due within a minute.
 A served timer is put off for longer than that if its answer has failed to reach the firing node about six times in a row, and a snapshot would then keep it.
+
+## Again: a snapshot kept a served timer that had been put off for over a minute
+
+### How it showed
+
+A model that tested old suspects tried the suspicion above, with a cut between the firing node and the guest's.
+
+### Cause
+
+The ledger was asked only about timers that were due within a minute.
+
+### Fix
+
+It is asked about every timer. A crowded call is put off with no failure counted, so no field of a timer shows that it has never fired.
+
+### Test
+
+    go test ./internal/daemon -run TestAServedTimerIsLeftOut
+
+### Cost
+
+A snapshot or an export of an actor that has any timer reads a bucket of its ledger for each.

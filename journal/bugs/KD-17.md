@@ -50,3 +50,32 @@ With ten wakes a second, on a busy machine, all four counted one. By reading, no
 A refusal with `port_closed` spoke of the guest's state without one, and now sets it too: `TestTheRecordIsMarkedBeforeAPortIsSaidToBeClosed`.
 
     go test ./internal/router -run TestACrashThatUndoesOnlyUnseenLightWorkRaisesOnlyTheEpoch
+
+## Again: a crash undid a lull, and a commit in `/dev/shm`, with no count
+
+### How it showed
+
+A model that tested the clients had a sandbox commit to SQLite in `/dev/shm`, and killed its node 21 s later. The row was gone, and nobody was told.
+A model that read the suite found that the marked test of light work had been turned round (EAS-4).
+
+### Cause
+
+A tmpfs counted no changes, and a poll did not mark the record.
+
+### Fix
+
+A change to a file in a tmpfs counts as any other (patch 0721). A memfd and shared anonymous memory do not.
+A background actor's record is marked before each turn that the network has not caused. That mark does not end the lull, so a poller is still saved once in ten minutes.
+The turn in which the guest agent closes a saved request's connection has such a cause, so the first fix above still holds. This replaces what is said above of F3 for sandboxes.
+
+### Test
+
+    go test ./internal/router -run TestACrashCountsLightWorkInTheBackground
+    sudo make test TESTS='-run TestACrashCountsAChangeInATmpfs ./test/durable'
+
+The first is the marked test of before, with its mark off.
+
+### Cost
+
+One step in the node's log after each checkpoint of a sandbox that polls. After a crash, its client gets one error, even if the polls changed nothing that matters.
+Each save drops the mappings of files in a tmpfs, so the guest faults on them again. That was not timed.

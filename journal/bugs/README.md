@@ -105,6 +105,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
+- [DSG-1](DSG-1.md): A request that never ran got `already_ran` after a rebase, or after a pause and a reboot.
+- [DSG-5](DSG-5.md): A fork or a rewind of a locked actor repeated its outbound call at every request.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
@@ -211,6 +213,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-51](KE-51.md): One held load could stop all of a guest's threads.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
+- [KJ-2](KJ-2.md): A sound guest was locked out after one crash during a split request.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
 - [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
 - [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
@@ -601,6 +604,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
 - [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
 - [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
+- [RCR-2](RCR-2.md): The repeat of a request that a crash had undone in part got `already_ran`.
+- [RCR-3](RCR-3.md): A request whose connection its guest never accepted got `already_ran`.
+- [RCR-4](RCR-4.md): A request that a pause had cut ran again after a crash, and was in neither list.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [REC-4](REC-4.md): One request with an issued token stalled a router that could not reach the registry.
