@@ -30,4 +30,4 @@ The mark is now made in the very step that takes the exchange out.
 ## What is left
 
 - A request that never had a connection is in neither list. Its repeat is told that it never reached the guest.
-- An export does not carry the lists. In the import, the repeat of a stream that a crash had cut gets `already_ran`.
+- An export does not carry the lists. So its ledger gives every stream that a checkpoint was last cut in an unknown outcome.

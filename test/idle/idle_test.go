@@ -196,8 +196,11 @@ func TestTheClockOfASandboxStandsStillInAPauseThatFoundItAsleep(t *testing.T) {
 	s := startSandbox(t, client.Spec{}, nil, "poller.py")
 	ask := func(verb, body string) {
 		resp, err := s.client().Do(s.ctx, http.MethodPost, "/sandboxes/"+s.id+"/"+verb, nil, strings.NewReader(body))
+		if err == nil && resp.Status == http.StatusGone { // The first call is told of the crash.
+			resp, err = s.client().Do(s.ctx, http.MethodPost, "/sandboxes/"+s.id+"/"+verb, nil, strings.NewReader(body))
+		}
 		rig.Check(t, err)
-		if resp.Status >= http.StatusMultipleChoices { // A crash that found it at work is told to the first call.
+		if resp.Status >= http.StatusMultipleChoices {
 			knownbug.CannotTell(t, "NEW-1310", string(resp.Body))
 		}
 	}

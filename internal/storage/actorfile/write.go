@@ -88,6 +88,9 @@ func (w *writer) ledger(ctx context.Context, l *checkpoint.Ledger, undone []acto
 		return nil
 	}
 	id := func(e actor.Entry) error {
+		if e.Reach == actor.InStream { // An import resumes in the middle of that response, and has no list that says so.
+			e.Undone, e.Reach = true, actor.UndoneInPart
+		}
 		entries = append(entries, e)
 		if len(entries) < ledger.Capacity {
 			return nil
