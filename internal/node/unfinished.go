@@ -46,7 +46,7 @@ func (x *exchange) noteEndLocked() {
 }
 
 // markUnfinished comes just before a cut, and gives its checkpoint the marks.
-func (a *localActor) markUnfinished(s *save) {
+func (a *localActor) markUnfinished(s *save, v view) {
 	inc := a.inc
 	a.node.mu.Lock()
 	s.marks = unfinished{slices.Clone(inc.unfinished.unanswered), slices.Clone(inc.unfinished.cutOff)}
@@ -56,6 +56,9 @@ func (a *localActor) markUnfinished(s *save) {
 	for _, x := range s.marks.cutOff {
 		cutOff = append(cutOff, x.entry.Seq)
 		a.instance.Ledger().Add(x.finalEntry(x.epoch))
+	}
+	if v.Leaving() || v.Frozen { // The guest gets no further, and may yet need another checkpoint.
+		s.marks.cutOff = nil
 	}
 	if inc.halted {
 		for _, x := range s.split { // These have yet to notice their end.

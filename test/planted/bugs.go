@@ -150,7 +150,7 @@ var stepBugs = []bug{
 		step:   "cut: the ledger has an open request as undone",
 		test:   "TestARequestThatIsOpenAcrossACutIsLostUntilTheNext",
 		in:     "splitOpenRequests",
-		sound:  `if !a.inc.halted || x.receipt.doubted.Load() {`,
+		sound:  `if !a.inc.halted || x.reached.Load() {`,
 		broken: `if false {`,
 	},
 	{
@@ -367,8 +367,8 @@ var stepBugs = []bug{
 		step:   "the repeat of an undone request is `rolled_back`",
 		test:   "TestACrashIsCounted",
 		in:     "repeat",
-		sound:  `case first.Undone: return x.refuse(actor.Errorf(`,
-		broken: `case false: return x.refuse(actor.Errorf(`,
+		sound:  `fate != actor.Ran {`,
+		broken: `fate != actor.Ran && fate != actor.Undone {`,
 	},
 	{
 		promise: 1, name: "folder-never-syncs-a-pack",
@@ -1815,8 +1815,8 @@ var stepBugs = []bug{
 		step:   "ledger: an id with another request is `key_reused`",
 		test:   "TestSleepsMovesAndReplays",
 		in:     "repeat",
-		sound:  `case first.Print != again.Print:`,
-		broken: `case false:`,
+		sound:  `if first.Print != again.Print {`,
+		broken: `if false {`,
 	},
 	{
 		promise: 4, name: "door-lets-a-request-overtake",
