@@ -156,7 +156,7 @@ class Actor(TypedDict):
     'The times that it was brought back from a backup. Any request between last_seq and next_seq is undone.'
     lost: list[SeqRange]
     in_part: list[SeqRange]
-    'The requests in whose middle a crash or a rewind has left the guest. It may have finished them since, even if `lost` has them.'
+    'The requests that ended with no response, or in whose middle a crash, a reboot or a rewind came. The guest may have finished them, even if `lost` has them.'
     group: NotRequired[list[str]]
     'The nodes on whose machines its packs belong.'
     build: NotRequired[str]

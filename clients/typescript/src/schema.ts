@@ -893,7 +893,7 @@ export interface components {
                 next_seq: components["schemas"]["Count"];
             }[];
             lost: components["schemas"]["SeqRange"][];
-            /** @description The requests in whose middle a crash or a rewind has left the guest. It may have finished them since, even if `lost` has them. */
+            /** @description The requests that ended with no response, or in whose middle a crash, a reboot or a rewind came. The guest may have finished them, even if `lost` has them. */
             in_part: components["schemas"]["SeqRange"][];
             /** @description The nodes on whose machines its packs belong. */
             group?: string[];
@@ -1206,7 +1206,7 @@ export interface components {
                     detail: string;
                     /** @description The actor's memory cannot be restored or run, so a retry is of no use. */
                     needs_reboot?: boolean;
-                    /** @description The actor may have finished the request after it was rolled back. */
+                    /** @description The actor may have done some or all of the request. */
                     in_part?: boolean;
                     /** @description The cluster has gone back to a time before the call's Torpor-Revision. */
                     put_back?: boolean;
