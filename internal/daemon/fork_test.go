@@ -19,7 +19,8 @@ func TestAServedTimerIsLeftOutHoweverFarItHasBeenPutOff(t *testing.T) {
 	}
 	st, err := store.NewFolder(t.TempDir())
 	check(err)
-	engine, err := checkpoint.NewEngine(checkpoint.Config{Store: st, Key: new(checkpoint.Key), Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
+	cfg := checkpoint.Config{Store: st, Key: new(checkpoint.Key), Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	engine, err := checkpoint.NewEngine(cfg)
 	check(err)
 	defer engine.Close()
 	rec := actor.Record{UID: actor.UID{1}}

@@ -44,8 +44,8 @@ func (s *Sandbox) KeepsUnread() bool {
 	return keeps
 }
 
-// AwaitAnswers has the timers in the answers on some connections kept, even if nobody reads them. Each key names a request, and is not zero.
-// The other end is patch 0720-late-answers.
+// AwaitAnswers has the timers in the answers on some connections kept, even if nobody reads them.
+// Each key names a request, and is not zero. The other end is patch 0720-late-answers.
 func (s *Sandbox) AwaitAnswers(requests map[uint64]network.Connection) {
 	type openRequest struct {
 		connectionArg
