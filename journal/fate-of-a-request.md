@@ -25,7 +25,7 @@ They were compared by reasoning, and nothing was timed.
 ## A wrong guess
 
 The first version marked a stream when the reading of its body failed. But an exchange leaves its incarnation as soon as it is cancelled, and a reboot's cut came between the two.
-The mark is now made in the very step that takes the exchange out.
+The second marked it only as it was taken out, and the end of its work could come first: 3 of 8 runs with a pause failed. Now whichever comes first makes the mark.
 
 ## What is left
 

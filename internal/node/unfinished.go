@@ -36,11 +36,12 @@ func (x *exchange) noteUnanswered() {
 	}
 }
 
-// noteEndLocked follows the end of an exchange's lifetime, in the step that takes it out of the incarnation's exchanges.
-// So a cut finds a response either there or among the marks. A client that leaves has cut nothing off that it wants.
+// noteEndLocked is part of the two steps that hide a response from a cut, and that may come in either order: the exchange's removal
+// from the incarnation, and the end of its work. So a cut finds one that is cut off either as a stream or among the marks.
+// A client that leaves has cut nothing off that it wants.
 func (x *exchange) noteEndLocked() {
-	if x.isStreamLocked() && !errors.Is(context.Cause(x.lifetime), errClientGone) {
-		x.brokenOff.Store(true)
+	cause := context.Cause(x.lifetime)
+	if cause != nil && !errors.Is(cause, errClientGone) && x.isStreamLocked() && !x.brokenOff.Swap(true) {
 		x.inc.unfinished.cutOff = append(x.inc.unfinished.cutOff, x)
 	}
 }
