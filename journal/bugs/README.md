@@ -119,6 +119,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DSG-6](DSG-6.md): A refused rewind had undone answered requests.
 - [DSG-10](DSG-10.md): A rebase with a known key and other paths was told that it was done.
 - [DSG-11](DSG-11.md): A refused rebase let two serial requests run at once.
+- [DSG-1](DSG-1.md): A request that never ran got `already_ran` after a rebase, or after a pause and a reboot.
+- [DSG-5](DSG-5.md): A fork or a rewind of a locked actor repeated its outbound call at every request.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
@@ -226,6 +228,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KJ-23](KJ-23.md): A token for the prefix `bob-` got the memory of actor `bob` once that was rebased.
+- [KJ-2](KJ-2.md): A sound guest was locked out after one crash during a split request.
 - [KJ-7](KJ-7.md): Through E2B's API or a preview, a write overwrote one that came later.
 - [KJ-8](KJ-8.md): On a kept connection, one client's body became a request, and the next client got its answer.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -629,6 +632,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
 - [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
 - [RCR-6](RCR-6.md): A lone router answered a rewind only after a lease, if its node stalled.
+- [RCR-2](RCR-2.md): The repeat of a request that a crash had undone in part got `already_ran`.
+- [RCR-3](RCR-3.md): A request whose connection its guest never accepted got `already_ran`.
+- [RCR-4](RCR-4.md): A request that a pause had cut ran again after a crash, and was in neither list.
 - [RCR-1](RCR-1.md): A request ran after one that had reached another router later, since its node forgave the delay.
 - [REA-1](REA-1.md): A pipelined request ran after a later one of its own burst.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
