@@ -76,6 +76,9 @@ func (s *server) authenticate(r *http.Request) (_ *http.Request, stop func(), er
 // admit gives a request its share of the router's memory. It returns a copy of the request that carries the grant, and
 // whose context ends if the grant does. The caller must call stop when the request ends.
 func (s *server) admit(r *http.Request, g token.Grant) (_ *http.Request, stop func(), err error) {
+	if listener.ConnOf(r).Surplus() {
+		return nil, nil, actor.Errorf(actor.Overloaded, "this router has too many connections: try again, or use another router")
+	}
 	share := s.budget.open(g)
 	if err := share.checkStrain(); err != nil {
 		return nil, nil, err

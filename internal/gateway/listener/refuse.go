@@ -123,7 +123,7 @@ func withChecks(next http.Handler) http.HandlerFunc {
 			_, _ = w.Write(body)
 			return
 		}
-		if !sure {
+		if !sure || c.Surplus() {
 			w.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(w, r)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,6 +22,7 @@ const (
 	maintainEvery = time.Second
 	// snapshotEvery is how many raft entries may follow a snapshot. A restart must read them.
 	snapshotEvery = 5000
+	keptSnapshots = 2
 	// A compaction visits every key, so it waits until the database has grown by
 	// half and by minGrowth. Its cost for each write is then the same at any size. A database that
 	// is small enough to defragment is also compacted after a time in proportion to its size.
@@ -47,7 +49,9 @@ const (
 type maintenance struct {
 	m    *Member
 	s    *etcdserver.EtcdServer
-	halt func() // halt ends the maintenance, and so the server.
+	stop context.CancelCauseFunc
+	// purging is held during a purge.
+	purging sync.Mutex
 
 	snapshotAt  uint64 // snapshotAt is the raft index at the last snapshot.
 	snapshotIn  string // snapshotIn is the log's segment that was being written then.
@@ -59,21 +63,16 @@ type maintenance struct {
 	least    int64 // least is the fewest bytes that have been in use since the last compaction.
 }
 
-// maintain runs until ctx ends, or until a snapshot finds the disk full.
+// maintain runs until ctx ends, or until a snapshot finds the disk full or no descriptor free.
 func (m *Member) maintain(ctx context.Context, s *etcdserver.EtcdServer) error {
-	ctx, stop := context.WithCancel(ctx)
-	// etcd's own purge runs only twice a minute. This one passes over segments that etcd has locked.
-	purged, _ := fileutil.PurgeFileWithDoneNotify(s.Logger(), s.Cfg.WALDir(), "wal", 1, maintainEvery, ctx.Done())
-	halt := func() {
-		stop()
-		<-purged
-	}
-	defer halt()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	segment, _ := m.lastSegment() // If this fails, one more snapshot is taken.
 	t := &maintenance{
 		m:           m,
 		s:           s,
-		halt:        halt,
-		snapshotIn:  m.lastSegment(),
+		stop:        stop,
+		snapshotIn:  segment,
 		compactedAt: time.Now(),
 		least:       s.Backend().SizeInUse(),
 	}
@@ -81,12 +80,38 @@ func (m *Member) maintain(ctx context.Context, s *etcdserver.EtcdServer) error {
 	for wait.Sleep(ctx, maintainEvery) == nil {
 		m.learnIdentity(ctx, s)
 		learnFormat(ctx, s)
+		t.purge(ctx)
 		t.snapshot()
 		t.compact(ctx)
 		t.defragment()
 		t.judgeRoom(ctx)
 	}
-	return errNoSpace
+	return context.Cause(ctx)
+}
+
+// halt ends the maintenance, and so the server. No file is purged once it has returned.
+func (t *maintenance) halt(why error) {
+	t.purging.Lock()
+	defer t.purging.Unlock()
+	t.stop(why)
+}
+
+// purge deletes old snapshots, and the segments that etcd has unlocked. After an error the next tick tries again, whereas
+// etcd's own purge would end the process.
+func (t *maintenance) purge(ctx context.Context) {
+	t.purging.Lock()
+	defer t.purging.Unlock()
+	if ctx.Err() != nil {
+		return
+	}
+	once := make(chan struct{})
+	close(once)
+	done, _ := fileutil.PurgeFileWithDoneNotify(t.s.Logger(), t.s.Cfg.WALDir(), "wal", 1, time.Hour, once)
+	<-done
+	for _, suffix := range []string{"snap.db", "snap"} {
+		done, _ = fileutil.PurgeFileWithoutFlock(t.s.Logger(), t.s.Cfg.SnapDir(), suffix, keptSnapshots, time.Hour, once)
+		<-done
+	}
 }
 
 // judgeRoom decides whether clients are told that the registry is full. It also clears etcd's
@@ -106,16 +131,20 @@ func (t *maintenance) judgeRoom(ctx context.Context) {
 	}
 }
 
-// fullDiskHook stands in for etcd's panics. A snapshot is written some time after it is asked for, and the disk may
-// have filled since. etcd then goes on as if it were saved, so no segment may be purged before the server has restarted.
-type fullDiskHook struct{ m *Member }
+// shortageHook stands in for etcd's panics. A snapshot is written some time after it is asked for, and room or descriptors may
+// have run out since. etcd then goes on as if it were saved, so no segment may be purged before the server has restarted.
+type shortageHook struct{ m *Member }
 
 // OnWrite is called where etcd would panic.
-func (h fullDiskHook) OnWrite(e *zapcore.CheckedEntry, fields []zapcore.Field) {
+func (h shortageHook) OnWrite(e *zapcore.CheckedEntry, fields []zapcore.Field) {
 	for _, f := range fields {
-		err, _ := f.Interface.(error)
-		if e.Message == "failed to save snapshot" && isFull(err) {
-			h.m.maintenance.Load().halt()
+		switch err, _ := f.Interface.(error); {
+		case e.Message != "failed to save snapshot" && e.Message != "failed to release wal":
+		case isFull(err):
+			h.m.maintenance.Load().halt(errNoSpace)
+			return
+		case lacksDescriptors(err):
+			h.m.maintenance.Load().halt(errNoDescriptors)
 			return
 		}
 	}
@@ -126,7 +155,10 @@ func (h fullDiskHook) OnWrite(e *zapcore.CheckedEntry, fields []zapcore.Field) {
 // would write the snapshot's small file to a full disk too, and panic.
 func (t *maintenance) snapshot() {
 	applied := t.s.AppliedIndex()
-	segment := t.m.lastSegment()
+	segment, err := t.m.lastSegment()
+	if err != nil {
+		return
+	}
 	due := applied-t.snapshotAt >= snapshotEvery || segment != t.snapshotIn
 	if due && t.m.free() >= segmentBytes {
 		t.snapshotAt = applied
@@ -195,7 +227,8 @@ func (t *maintenance) defragment() {
 	size := t.s.Backend().Size()
 	inUse := t.s.Backend().SizeInUse()
 	worthwhile := size >= minDefrag && inUse <= size/4 && inUse <= maxDefragInUse
-	if !worthwhile || t.m.free() < 2*inUse+8*headroom {
+	// etcd ends the process if it cannot open the new file.
+	if !worthwhile || t.m.free() < 2*inUse+8*headroom || checkDescriptors(startDescriptors) != nil {
 		return
 	}
 	if err := t.s.Defragment(); err != nil {

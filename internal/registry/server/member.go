@@ -266,7 +266,7 @@ func (m *Member) supervise(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, errNoSpace), errors.Is(err, errRejoin), errors.Is(err, errAbsent):
+		case errors.Is(err, errNoSpace), errors.Is(err, errNoDescriptors), errors.Is(err, errRejoin), errors.Is(err, errAbsent):
 			m.cfg.Log.Warn("the registry member is starting again", "reason", err)
 			wait.Sleep(ctx, 200*time.Millisecond)
 		default:

@@ -37,18 +37,45 @@ var errNoSpace = errors.New("its disk is full")
 
 func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
+var errNoDescriptors = errors.New("its process has run out of file descriptors")
+
+func lacksDescriptors(err error) bool {
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+}
+
+// startDescriptors is more than a server opens as it starts.
+const startDescriptors = 32
+
+// checkDescriptors returns an error unless the process could open so many more files now.
+func checkDescriptors(n int) error {
+	for range n {
+		fd, err := unix.Open("/", unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+	}
+	return nil
+}
+
 // spares are the names, used in turn, under which etcd prepares the next segment. It uses a file that it finds there.
 var spares = [...]string{"0.tmp", "1.tmp"}
 
-// awaitSpace repeats reserve for as long as the disk is full.
+// awaitSpace repeats reserve for as long as the disk is full, or the process lacks descriptors.
 func (m *Member) awaitSpace(ctx context.Context) error {
 	for warned := false; ; warned = true {
-		err := m.reserve()
-		if !isFull(err) {
-			return err
+		err := checkDescriptors(startDescriptors)
+		if err == nil {
+			err = m.reserve()
 		}
-		if !warned {
+		switch {
+		case !isFull(err) && !lacksDescriptors(err):
+			return err
+		case warned:
+		case isFull(err):
 			m.cfg.Log.Error("the registry's disk is full, and it is waiting for room", "dir", m.cfg.Dir)
+		default:
+			m.cfg.Log.Error("the registry is waiting for file descriptors", "error", err)
 		}
 		if wait.Sleep(ctx, 2*spaceEvery) != nil {
 			return ctx.Err()
@@ -73,7 +100,11 @@ func (m *Member) reserve() error {
 	} else if info, err := os.Stat(first); err != nil || info.Size() < segmentBytes {
 		_ = os.Rename(second, first) // The second may not exist.
 	}
-	if err := errors.Join(allocate(first, os.O_CREATE, 0, segmentBytes), pad(first), pad(m.lastSegment())); err != nil {
+	last, err := m.lastSegment()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(allocate(first, os.O_CREATE, 0, segmentBytes), pad(first), pad(last)); err != nil {
 		return err
 	}
 	db := datadir.ToBackendFileName(m.dataDir())
@@ -97,7 +128,8 @@ func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error 
 				return errNoSpace
 			}
 		}
-		if errors.Is(pad(m.lastSegment()), unix.ENOSPC) {
+		last, err := m.lastSegment()
+		if err == nil && errors.Is(pad(last), unix.ENOSPC) {
 			return errNoSpace
 		}
 		for _, name := range spares {
@@ -106,7 +138,7 @@ func (m *Member) keepSpace(ctx context.Context, s *etcdserver.EtcdServer) error 
 			switch {
 			case err != nil:
 				// etcd keeps one spare itself. The second is needed only from the next cut on, and until then the store may want the room.
-				if isHalfWritten(m.lastSegment()) {
+				if isHalfWritten(last) {
 					m.addSpare(path)
 				}
 			case info.Size() >= segmentBytes:
@@ -151,15 +183,15 @@ func (m *Member) addSpare(path string) {
 }
 
 // lastSegment returns the path of the segment that etcd is writing.
-func (m *Member) lastSegment() (path string) {
+func (m *Member) lastSegment() (path string, _ error) {
 	dir := datadir.ToWALDir(m.dataDir())
-	files, _ := os.ReadDir(dir)
+	files, err := os.ReadDir(dir)
 	for _, f := range files {
 		if filepath.Ext(f.Name()) == ".wal" {
 			path = filepath.Join(dir, f.Name())
 		}
 	}
-	return path
+	return path, err
 }
 
 // pad allocates a segment's overrun.

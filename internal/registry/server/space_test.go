@@ -68,8 +68,8 @@ func TestASecondSpareIsAllocatedOnlyOnceTheSegmentIsHalfWritten(t *testing.T) {
 	count := func() int { return len(must(filepath.Glob(filepath.Join(m.dataDir(), "member/wal/*.tmp")))) }
 	rec := first(r.Actors().Create(t.Context(), "a", "box"))
 	eventually(t, "the first spare exists", func() bool { return hasSpares(m) })
-	for !isHalfWritten(m.lastSegment()) {
-		if count() > 1 && !isHalfWritten(m.lastSegment()) {
+	for !isHalfWritten(must(m.lastSegment())) {
+		if count() > 1 && !isHalfWritten(must(m.lastSegment())) {
 			t.Fatal("the second spare is early")
 		}
 		rec = first(r.Steps().Apply(t.Context(), bulky(rec, 64<<10)))
@@ -85,7 +85,7 @@ func TestADiskThatFillsBeforeASnapshotLosesNothing(t *testing.T) {
 	m, r := one(t, filepath.Join(dir, "registry"))
 	rec := first(r.Actors().Create(t.Context(), "a", "box"))
 	eventually(t, "the spares exist", func() bool { return hasSpares(m) && m.maintenance.Load() != nil })
-	for segment := m.lastSegment(); m.lastSegment() == segment; {
+	for segment := must(m.lastSegment()); must(m.lastSegment()) == segment; {
 		rec = first(r.Steps().Apply(t.Context(), bulky(rec, 64<<10)))
 	}
 	// Unless a snapshot has just come between, the old segment is still needed.
