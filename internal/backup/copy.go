@@ -283,6 +283,15 @@ func isLost(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, actor.ErrDamaged)
 }
 
+// givingUp takes a read that the disk has kept failing for damage, so that one bad sector does not cost a whole backup.
+// That is a guess, which may replace a copy with a sound one, and must lead to no other deletion.
+func givingUp(err error) error {
+	if errors.Is(err, store.ErrUnreadable) {
+		return fmt.Errorf("%w, or its disk is away: %w", actor.ErrDamaged, err)
+	}
+	return err
+}
+
 // patiently repeats a call to a store for retryFor, unless it fails for good.
 func patiently(ctx context.Context, call func() error) error {
 	began := time.Now()
@@ -290,7 +299,10 @@ func patiently(ctx context.Context, call func() error) error {
 		err := call()
 		refusal, _ := errors.AsType[*actor.StoreError](err)
 		isFinal := isLost(err) || errors.Is(err, store.ErrTaken) || refusal != nil && refusal.Cause == actor.StoreFull
-		if err == nil || isFinal || time.Since(began) > retryFor || wait.Sleep(ctx, pause) != nil {
+		if !isFinal && time.Since(began) > retryFor {
+			return givingUp(err)
+		}
+		if err == nil || isFinal || wait.Sleep(ctx, pause) != nil {
 			return err
 		}
 	}

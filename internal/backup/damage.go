@@ -36,7 +36,7 @@ func salvage(ctx context.Context, st store.Store, id actor.PackID) ([]byte, erro
 		err = patiently(ctx, func() error {
 			// With a check of the caller's, a store server makes none of its own.
 			data, err = st.Read(ctx, id, off, n, func([]byte) error { return nil })
-			return err
+			return givingUp(err) // The disk has had its time, in the read of the whole pack.
 		})
 		return data, err
 	}

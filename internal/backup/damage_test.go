@@ -3,8 +3,11 @@ package backup
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
@@ -17,7 +20,7 @@ type badSector struct{ store.Store }
 
 func (s badSector) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
 	if n < 0 || off < 8192 && off+n > 4096 {
-		return nil, store.Damaged(id, syscall.EIO)
+		return nil, fmt.Errorf("%w: %w", store.ErrUnreadable, syscall.EIO)
 	}
 	return s.Store.Read(ctx, id, off, n, check)
 }
@@ -29,7 +32,9 @@ func newFolder(t *testing.T) *store.Folder {
 	return folder
 }
 
-func TestAPackIsReadAroundABadSector(t *testing.T) {
+func TestAPackIsReadAroundABadSector(t *testing.T) { synctest.Test(t, readAroundABadSector) }
+
+func readAroundABadSector(t *testing.T) {
 	from, to := newFolder(t), newFolder(t)
 	id := NewID()
 	want := Pack(id, 20_001)
@@ -42,4 +47,29 @@ func TestAPackIsReadAroundABadSector(t *testing.T) {
 	if !bytes.Equal(got, want) || len(c.damaged) != 1 {
 		t.Errorf("the copy has %d bytes for %d, or other ones, and the damage is %v", len(got), len(want), c.damaged)
 	}
+}
+
+// awayFor is a store whose disk fails every read until a moment.
+type awayFor struct {
+	store.Store
+	until time.Time
+}
+
+func (s awayFor) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
+	if time.Now().Before(s.until) {
+		return nil, store.ErrUnreadable
+	}
+	return s.Store.Read(ctx, id, off, n, check)
+}
+
+func TestABackupWaitsForADiskThatIsAwayForAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		from, key, id := newFolder(t), new(pack.Key), NewID()
+		Must(t, from.Put(t.Context(), id, pack.NewBuilder(key, id, 1, nil).Finish()))
+		c := newCopier(awayFor{from, time.Now().Add(3 * time.Second)}, newFolder(t), key, new(Progress))
+		Must(t, c.copyPacks(t.Context(), "actor a", []actor.PackID{id}))
+		if len(c.damaged) > 0 {
+			t.Errorf("the damage is %v", c.damaged)
+		}
+	})
 }

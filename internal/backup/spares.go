@@ -42,7 +42,7 @@ func (s spared) Put(ctx context.Context, id actor.PackID, data []byte) error {
 // Read implements store.Store.
 func (s spared) Read(ctx context.Context, id actor.PackID, off, n int, check func([]byte) error) ([]byte, error) {
 	data, err := s.Scanner.Read(ctx, id, off, n, check)
-	if !isLost(err) {
+	if !isLost(err) && !errors.Is(err, store.ErrUnreadable) {
 		return data, err
 	}
 	spare, _ := spareOf(id)
@@ -79,7 +79,7 @@ func (d Destination) keepTwice(ctx context.Context, from store.Store, id actor.P
 	st := d.Store.Scanner
 	keep := func(name actor.PackID) error {
 		_, err := st.Read(ctx, name, 0, -1, check)
-		if !isLost(err) {
+		if !isLost(givingUp(err)) {
 			return err
 		}
 		isDamaged := !errors.Is(err, store.ErrNotFound)

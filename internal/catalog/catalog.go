@@ -55,6 +55,15 @@ type Catalog struct {
 	Key   *pack.Key // Key is the cluster's data key.
 
 	listed *listedClaims // listed is set in a Writer's own Catalog.
+	// impatient takes an object that the disk cannot read for a damaged one.
+	impatient bool
+}
+
+// withoutWaiting returns the same catalog, for a caller that loses nothing if it takes a sound object for a damaged one.
+// A bad sector then holds that caller up no more than a bad checksum does.
+func (c Catalog) withoutWaiting() Catalog {
+	c.impatient = true
+	return c
 }
 
 // under returns the same catalog, to be listed and put under q.
@@ -78,7 +87,7 @@ type End struct {
 
 // FindEnd reads the end of the catalog from the store alone. The error is ErrForeign if it is encrypted under another key.
 func FindEnd(ctx context.Context, st store.ObjectStore, key *pack.Key) (End, error) {
-	c := Catalog{Store: st, Key: key}
+	c := Catalog{Store: st, Key: key}.withoutWaiting()
 	objects, err := c.list(ctx)
 	if err != nil {
 		return End{}, err

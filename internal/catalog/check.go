@@ -15,7 +15,7 @@ import (
 // Check returns ErrBehind, ErrStoreBehind or ErrForeign unless the registry may be used with this store.
 // Any other error may be temporary, and means that nothing is known.
 func (c Catalog) Check(ctx context.Context, reg *registry.Registry) error {
-	return repeatIfStoreBehind(func() error { return c.compare(ctx, reg) })
+	return repeatIfStoreBehind(func() error { return c.withoutWaiting().compare(ctx, reg) })
 }
 
 // repeatIfStoreBehind gives a check a second try, because a writer may have deleted what was listed, after it had put a newer snapshot.
@@ -149,7 +149,7 @@ func listsMark(objects []store.Object, state kv.CatalogState) bool {
 // checkPrevious returns ErrStoreBehind if the store no longer has the segment at which a writer's mark was logged.
 // The store has then been put back under that writer, and a new segment would follow a gap.
 func (c Catalog) checkPrevious(ctx context.Context, generation uint64, mark kv.Mark) error {
-	c = c.under(store.Quorum{SkipSilent: true})
+	c = c.under(store.Quorum{SkipSilent: true}).withoutWaiting()
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	found, err := store.HasObject(ctx, c.Store, store.Object{Kind: kindSegment, Number: numberOf(generation, mark.Claim)})

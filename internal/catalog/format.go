@@ -187,6 +187,9 @@ func (c Catalog) read(ctx context.Context, o store.Object) (contents, error) {
 	if err == nil {
 		found, err = c.open(o, sealed)
 	}
+	if c.impatient && errors.Is(err, store.ErrUnreadable) {
+		err = store.Damaged(o.ID(), err)
+	}
 	if err != nil {
 		return contents{}, fmt.Errorf("read %s: %w", describe(o), err)
 	}

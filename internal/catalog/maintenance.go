@@ -16,6 +16,8 @@ const (
 	// are always allowed, so a small cluster has a snapshot at every 250 segments or so.
 	segmentCost = 4 << 10
 	minLogBytes = 1 << 20
+	// crampedLogBytes takes its place while the store lives on its ballast.
+	crampedLogBytes = 4 * segmentCost
 
 	maintainEvery = time.Second
 	// The writer begins to read the whole catalog, slowly, when it takes over, and again at each verifyEvery.
@@ -78,6 +80,11 @@ func (u *maintenance) step(ctx context.Context) error {
 	}
 	weight := u.written() - u.before
 	allowed := int64(max(u.snapshot.size, cmp.Or(u.minLogBytes, minLogBytes)))
+	if st, ok := u.Store.(store.Ballasted); ok && !st.TendBallast(ctx) {
+		allowed = int64(max(u.snapshot.size, crampedLogBytes))
+		// A large snapshot could use the ballast up, and still not fit.
+		ctx = store.Borrowing(ctx, u.snapshot.size < store.Ballast/4)
+	}
 	if u.Stats.Broken.Load() || weight > allowed {
 		// A snapshot would hide that the store has been put back, and has lost packs too.
 		if err := u.checkSoon(ctx); err != nil {
@@ -108,7 +115,7 @@ func (u *maintenance) step(ctx context.Context) error {
 // verify reads the whole catalog, and notes whether it needs a snapshot.
 func (u *maintenance) verify(ctx context.Context) error {
 	before := u.written()
-	found, err := u.paced().Verify(ctx, u.Registry)
+	found, err := u.paced().withoutWaiting().Verify(ctx, u.Registry)
 	if errors.Is(err, ErrBroken) {
 		u.Log.Error("the store's catalog could not rebuild the registry, so it gets a new snapshot", "error", err)
 		u.Stats.Broken.Store(true)

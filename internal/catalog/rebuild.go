@@ -172,6 +172,7 @@ func (b Rebuild) RunIfNeeded(ctx context.Context) error {
 // The error may be ErrNone, ErrForeign, ErrBroken, ErrInUse or store.ErrUnheard.
 func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	b.Catalog = b.under(b.quorum())
+	b.impatient = b.AcceptLoss
 	if err := b.AwaitServers(ctx); err != nil {
 		return Report{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/storage/store"
 	"github.com/torpor-dev/torpor/internal/support/wait"
@@ -28,6 +29,8 @@ const (
 	retryEvery = 250 * time.Millisecond
 	// A new writer that checks the registry shows for slowCheck that it is alive. That outlasts the wait for a silent store server.
 	slowCheck = 5 * time.Second
+	// The collector takes some steps of its own after a deletion, and begins them within collectWithin.
+	collectWithin = 15 * time.Second
 	// checkTimeout ends one try of a check, in case the store's link has gone silent.
 	checkTimeout = 20 * time.Second
 )
@@ -49,13 +52,16 @@ type term struct {
 	unlogged bool      // unlogged is set while no segment has followed this term's snapshot.
 	failing  bool      // failing is set if the store has refused since this term last made progress.
 
+	deletedAt time.Time // deletedAt is when a segment last had the deletion of an actor or a template.
+
 	pace         paceMeter
 	lastGaveUpAt time.Duration // lastGaveUpAt is the pace at which an earlier writer handed over, or zero. See pace.go.
 }
 
 // run writes until another takes over, or the watch on the registry breaks. state shows this term as the writer.
 func (t *term) run(ctx context.Context, state kv.CatalogState) error {
-	if err := t.checkAgain(ctx, state.Revision); err != nil {
+	starting := store.Borrowing(ctx, true) // Without a writer, a full store could not be emptied.
+	if err := t.checkAgain(starting, state.Revision); err != nil {
 		return err
 	}
 	t.checkedTerms.Add(1)
@@ -75,7 +81,7 @@ func (t *term) run(ctx context.Context, state kv.CatalogState) error {
 	}
 
 	// There is no history to go on from, so the mark must stand still until a whole snapshot is in the store.
-	s, err := t.writeFirstSnapshot(ctx, state.Revision)
+	s, err := t.writeFirstSnapshot(starting, state.Revision)
 	if err != nil {
 		return err
 	}
@@ -287,12 +293,24 @@ func (t *term) checkNotOusted(ctx context.Context) error {
 	return t.checkSharedTenure(ctx, t.held)
 }
 
+// freesRoom reports whether the collector may need the next segment in order to delete packs.
+func (t *term) freesRoom() bool {
+	for _, c := range t.changes {
+		if registry.DeletesOwner(c) {
+			t.deletedAt = time.Now()
+			break
+		}
+	}
+	return time.Since(t.deletedAt) < collectWithin
+}
+
 func (t *term) putSegment(ctx context.Context, claim kv.Claim) error {
 	stop := t.showAlive(ctx, claim.Revision)
 	defer stop()
 	if err := t.checkTenureInEraOf(ctx, claim); err != nil {
 		return err
 	}
+	ctx = store.Borrowing(ctx, t.freesRoom())
 	out := t.newOutput()
 	out.era = t.era
 	err := out.addAll(ctx, t.changes)

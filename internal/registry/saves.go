@@ -36,3 +36,8 @@ func SaveAfter(c kv.Change, revision int64) (s Save, found bool) {
 	}
 	return Save{}, false
 }
+
+// DeletesOwner reports whether a change deletes an actor or a template, and so may free packs.
+func DeletesOwner(c kv.Change) bool {
+	return c.Deleted && (strings.HasPrefix(c.Key, schema.RecordPrefix) || strings.HasPrefix(c.Key, schema.TemplatePrefix))
+}

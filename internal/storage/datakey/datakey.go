@@ -162,7 +162,7 @@ func LoadOrCreate(ctx context.Context, st Store, keys *trust.Keys, reg Registry,
 		key, err = loadOrCreate(ctx, st, keys, reg)
 		// The check writes to the bucket, so it waits until the key has shown that the bucket is ours.
 		if bucket, ok := st.(*store.S3); ok && err == nil {
-			err = bucket.CheckPuts(ctx)
+			err = bucket.CheckPuts(store.Borrowing(ctx, true)) // A node must start on a full bucket, to delete actors.
 		}
 		return err
 	})

@@ -38,8 +38,7 @@ type Folder struct {
 	// preparing serializes prepare, which sets prepared once it has made the folders.
 	preparing sync.Mutex
 	prepared  atomic.Bool
-	// ballastDropped is set while the file named torpor-ballast is missing. See Ballast.
-	ballastDropped atomic.Bool
+	ballast   ballast
 
 	probes singleflight.Group
 }
@@ -106,7 +105,7 @@ func (f *Folder) prepare() error {
 			return err
 		}
 	}
-	f.takeBallast()
+	f.allocateBallast()
 	if err := f.removeAbandoned(); err != nil {
 		return err
 	}
@@ -156,9 +155,19 @@ func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if err := f.prepare(); err != nil {
 		return fmt.Errorf("make the store in %s: %w", f.root.path, err)
 	}
-	if err := f.checkRoom(len(data), IsObject(id), MayBorrow(ctx)); err != nil {
-		return err
+	if IsObject(id) {
+		return f.ballast.putObject(ctx, f, func() error { return f.put(ctx, id, data) })
 	}
+	return f.ballast.putPack(ctx, f, func() error {
+		if err := f.checkRoom(len(data), MayBorrow(ctx)); err != nil {
+			return err
+		}
+		return f.put(ctx, id, data)
+	})
+}
+
+// put is Put, with no regard for the room that is left.
+func (f *Folder) put(ctx context.Context, id actor.PackID, data []byte) error {
 	err := f.publish(fileOf(id), data)
 	if errors.Is(err, fs.ErrExist) {
 		// Whoever gave the file its name may not have synced that yet.
@@ -167,11 +176,8 @@ func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
 			err = f.compare(ctx, f, id, data)
 		}
 	}
-	if errors.Is(err, syscall.ENOSPC) {
-		return f.full()
-	}
 	if err != nil {
-		return fmt.Errorf("put pack %s: %w", id, err)
+		return f.orFull(fmt.Errorf("put pack %s: %w", id, err))
 	}
 	return nil
 }
@@ -264,7 +270,7 @@ func (f *Folder) gatherFile(path string, ranges []Range) ([]byte, error) {
 	return data, nil
 }
 
-// DiskFaults are the errors by which a file system reports damage: a bad sector, a failure of its own checksum, and a broken structure.
+// DiskFaults are the errors by which a file system reports a fault: failed I/O, a failure of its own checksum, and a broken structure.
 var DiskFaults = []error{syscall.EIO, syscall.EBADMSG, syscall.EUCLEAN}
 
 // IsDiskFault reports whether err is one of DiskFaults.
@@ -279,7 +285,9 @@ func readResult(id actor.PackID, data []byte, err error, check func([]byte) erro
 		return nil, ErrNotFound
 	case errors.Is(err, io.EOF):
 		return nil, Damaged(id, ErrShort)
-	case IsDiskFault(err):
+	case errors.Is(err, syscall.EIO):
+		return nil, fmt.Errorf("read pack %s: %w: %w", id, ErrUnreadable, err)
+	case IsDiskFault(err): // The file system has read its own records, and has found them bad.
 		return nil, Damaged(id, err)
 	case err != nil:
 		return nil, fmt.Errorf("read pack %s: %w", id, err)

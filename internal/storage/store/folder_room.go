@@ -1,8 +1,13 @@
 package store
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -10,11 +15,6 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/support/diskroom"
 )
-
-// Ballast is the least space that a folder or a store server allocates and does not use. The reserve (see package
-// diskroom) is only an agreement among Torpor's own writers. If another program takes it, the store gives up its
-// ballast, and so can still record deletions and carry them out. It is enough to vacuum a volume that holds one pack.
-const Ballast = 2 * UsualPack
 
 // Disk measures the folder's file system.
 func (f *Folder) Disk() (disk diskroom.Disk, err error) {
@@ -34,52 +34,88 @@ func (f *Folder) NearlyFull() (room int64, nearlyFull bool) {
 	return disk.ForPacks(), true
 }
 
-// checkRoom returns an error unless the folder may be given so many bytes. It also drops the ballast, or takes it back,
-// as the free space requires. The store's objects may use the reserve, because without them no deletion could be
-// recorded.
-func (f *Folder) checkRoom(bytes int, useReserve, mayBorrow bool) error {
+// checkRoom returns an error unless the folder may be given so many bytes of packs. The store's objects may use the reserve
+// (see package diskroom), because without them no deletion could be recorded.
+func (f *Folder) checkRoom(bytes int, mayBorrow bool) error {
 	disk, err := f.Disk()
 	if err != nil {
 		return err
 	}
-	switch {
-	case useReserve && disk.Free < int64(bytes)+Ballast/2:
-		f.dropBallast()
-	case useReserve:
-	case mayBorrow && disk.ForPacks()+disk.Loan() >= int64(bytes):
-	case disk.ForPacks() < int64(bytes):
-		return f.full()
-	case f.ballastDropped.Load():
-		f.takeBallast()
+	room := disk.ForPacks()
+	if mayBorrow {
+		room += disk.Loan()
 	}
-	return nil
+	if room >= int64(bytes) {
+		return nil
+	}
+	if disk.LacksFiles() {
+		return f.orFull(fmt.Errorf("%w (it has too few free inodes)", syscall.ENOSPC))
+	}
+	return f.orFull(syscall.ENOSPC)
 }
 
-// full returns the error of a put for which there is no room.
-func (f *Folder) full() error {
-	err := fmt.Errorf("the store is full: %s has %w: delete actors, or give it more disk", f.root.path, syscall.ENOSPC)
+// orFull returns the error of a put for which there is no room, if err says that. Otherwise it returns err.
+func (f *Folder) orFull(err error) error {
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		err = failed.Err
+	}
+	err = fmt.Errorf("the store is full: %s has %w: delete actors, or give it more disk", f.root.path, err)
 	return &actor.StoreError{Cause: actor.StoreFull, Err: err}
 }
 
-const ballastFile = "torpor-ballast"
-
-// takeBallast allocates the ballast if there is room. The folder works without it.
-func (f *Folder) takeBallast() {
+// TendBallast implements Ballasted.
+func (f *Folder) TendBallast(ctx context.Context) (hasRoom bool) {
+	if !f.prepared.Load() {
+		return true
+	}
 	disk, err := f.Disk()
-	if err != nil || disk.ForPacks() < Ballast {
-		f.ballastDropped.Store(true)
-		return
-	}
-	f.ballastDropped.Store(false)
-	file, err := f.root.open(ballastFile, os.O_WRONLY|os.O_CREATE)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, Ballast) // Not every file system can do this.
+	return f.ballast.tend(ctx, f) && (err != nil || !disk.LacksFiles())
 }
 
-func (f *Folder) dropBallast() {
-	f.root.remove(ballastFile)
-	f.ballastDropped.Store(true)
+// allocateBallast takes every piece anew, as far as there is room, since a copy of a folder has the pieces without their space.
+func (f *Folder) allocateBallast() {
+	f.root.remove("torpor-ballast") // Up to format 10, the ballast was that one file.
+	for i := range ballastPieces {
+		if f.takePiece(context.Background(), pieceName(i)) != nil {
+			return
+		}
+	}
+}
+
+func (f *Folder) listPieces(context.Context) ([]string, error) {
+	names, err := f.root.list(ballastFolder)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+func (f *Folder) takePiece(_ context.Context, name string) error {
+	if err := f.checkRoom(pieceBytes, false); err != nil {
+		return err
+	}
+	if err := f.root.mkdir(ballastFolder); err != nil {
+		return f.orFull(err)
+	}
+	name = filepath.Join(ballastFolder, name)
+	file, err := f.root.open(name, os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return f.orFull(err)
+	}
+	err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, pieceBytes)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		_, err = file.Write(pieceContent())
+	}
+	// A network file system may report a quota only at the close.
+	if err = cmp.Or(err, file.Close()); err != nil {
+		f.root.remove(name)
+	}
+	return f.orFull(err)
+}
+
+func (f *Folder) dropPiece(_ context.Context, name string) error {
+	return f.root.remove(filepath.Join(ballastFolder, name))
 }

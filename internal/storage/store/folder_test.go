@@ -104,14 +104,14 @@ func TestFolderSurvivesPowerCut(t *testing.T) {
 	Must(t, st.Scan(t.Context(), read)) // none is half written
 }
 
-// That is how a bad sector shows, and rot on a file system with checksums. Waiting does not mend it.
-func TestFolderTakesAnIOErrorForDamage(t *testing.T) {
+// A disk that is away for a moment gives that error too.
+func TestFolderTakesNoIOErrorForDamage(t *testing.T) {
 	dir, id := t.TempDir(), NewID()
 	st := open(t, dir)
 	// Nothing is mapped at address 0, so reading there gives EIO.
 	Must(t, os.Symlink("/proc/self/mem", filepath.Join(dir, "packs", id.Owner.String()[:2], store.Name(id))))
 	for _, n := range []int{-1, 100} {
-		if _, err := st.Read(t.Context(), id, 0, n, nil); !errors.Is(err, actor.ErrDamaged) {
+		if _, err := st.Read(t.Context(), id, 0, n, nil); !errors.Is(err, store.ErrUnreadable) || errors.Is(err, actor.ErrDamaged) {
 			t.Errorf("reading %d bytes: %v", n, err)
 		}
 	}

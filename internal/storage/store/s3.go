@@ -30,6 +30,10 @@ type S3 struct {
 	rivalry
 	client         minio.Core
 	bucket, prefix string
+
+	// TakesBallast may be set before the first put. It is for a cluster's own store, and not for a backup or the cold tier.
+	TakesBallast bool
+	ballast      ballast
 }
 
 // NewS3 opens s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]. The bucket must exist, and only the prefix is touched.
@@ -125,18 +129,23 @@ func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if err := s.Contested(); err != nil {
 		return err
 	}
-	taken, err := s.putIfAbsent(ctx, s.key(id), data)
-	if taken {
-		err = s.compare(ctx, s, id, data)
+	put := func() error {
+		taken, err := s.putIfAbsent(ctx, s.key(id), data)
+		if taken {
+			err = s.compare(ctx, s, id, data)
+		}
+		if err = orBucketFull(err); err != nil && !isFull(err) {
+			return fmt.Errorf("put pack %s: %w", id, err)
+		}
+		return err
 	}
-	if isOutOfSpace(err) {
-		err = fmt.Errorf("the store is full: its bucket has no space (%w): delete actors, or give it more", err)
-		return &actor.StoreError{Cause: actor.StoreFull, Err: err}
+	switch {
+	case IsObject(id):
+		return s.ballast.putObject(ctx, s, put)
+	case s.TakesBallast:
+		return s.ballast.putPack(ctx, s, put)
 	}
-	if err != nil {
-		return fmt.Errorf("put pack %s: %w", id, err)
-	}
-	return nil
+	return put()
 }
 
 // PutIfAbsent is Put for a name that two writers may rightly want. It leaves any pack of that name as it is, and says so.
@@ -168,20 +177,16 @@ var ErrUnconditional = errors.New("the bucket's service ignores If-None-Match, s
 // CheckPuts returns ErrUnconditional if the service takes two puts of one key. It leaves one small object in the bucket.
 func (s *S3) CheckPuts(ctx context.Context) error {
 	for range 2 {
-		taken, err := s.putIfAbsent(ctx, s.prefix+probeName, []byte("Torpor checks with this object that a put cannot replace it.\n"))
+		var taken bool
+		err := s.ballast.putObject(ctx, s, func() (err error) {
+			taken, err = s.putIfAbsent(ctx, s.prefix+probeName, []byte("Torpor checks with this object that a put cannot replace it.\n"))
+			return orBucketFull(err)
+		})
 		if taken || err != nil {
 			return err
 		}
 	}
 	return ErrUnconditional
-}
-
-// isOutOfSpace reports whether a service has refused a put for want of space. S3 has no error for that, so these are
-// HTTP's status, and the codes that Ceph and MinIO give for a quota.
-func isOutOfSpace(err error) bool {
-	refusal := minio.ToErrorResponse(err)
-	return refusal.StatusCode == http.StatusInsufficientStorage ||
-		refusal.Code == "QuotaExceeded" || refusal.Code == "XMinioAdminBucketQuotaExceeded"
 }
 
 // Delete implements Store.

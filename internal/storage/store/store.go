@@ -22,6 +22,10 @@ var ErrShort = errors.New("the copy is too short")
 // ErrRuined means that no part of a copy can be read.
 var ErrRuined = errors.New("the whole copy is unreadable")
 
+// ErrUnreadable means that a folder's disk has failed a read. A bad sector looks like a disk that is away for a moment,
+// so this says nothing of the pack.
+var ErrUnreadable = errors.New("the store's disk cannot read it")
+
 // Store keeps packs by name. It is safe for concurrent use.
 type Store interface {
 	// Put returns nil only when every copy is synced to disk. After an error,
@@ -83,7 +87,7 @@ type Bounded interface {
 type borrowingKey struct{}
 
 // Borrowing returns a context that says whether its puts may use a part of a Bounded store's reserve. That is for a save
-// that frees at least as much as it writes, so that the room soon comes back.
+// that frees at least as much as it writes, so that the room soon comes back. An object that borrows may use the last of the ballast.
 func Borrowing(ctx context.Context, may bool) context.Context {
 	return context.WithValue(ctx, borrowingKey{}, may)
 }

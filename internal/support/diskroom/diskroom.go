@@ -16,6 +16,8 @@ import "syscall"
 // Disk is a file system at one moment, in bytes.
 type Disk struct {
 	Size, Free int64
+	// Files and FreeFiles count its inodes. They are zero if it sets no limit to those.
+	Files, FreeFiles uint64
 }
 
 // Of measures the file system that holds path.
@@ -37,7 +39,7 @@ func OfFile(fd int) (Disk, error) {
 }
 
 func diskOf(fs syscall.Statfs_t) Disk {
-	return Disk{Size: int64(fs.Blocks) * fs.Bsize, Free: int64(fs.Bavail) * fs.Bsize}
+	return Disk{Size: int64(fs.Blocks) * fs.Bsize, Free: int64(fs.Bavail) * fs.Bsize, Files: fs.Files, FreeFiles: fs.Ffree}
 }
 
 // Reserve returns how much space packs must leave free.
@@ -48,8 +50,15 @@ func (d Disk) Reserve() int64 {
 	return max(d.Size/100, min(d.Size/8, 96<<20))
 }
 
+// LacksFiles reports whether the disk is down to its reserve of inodes. It then counts as having no bytes free.
+// The bound is four times the segments that a small catalog has between two snapshots.
+func (d Disk) LacksFiles() bool { return d.FreeFiles < min(d.Files/8, 1024) }
+
 // ForPacks returns how many more bytes of packs the disk should be given. It is negative if the reserve is in use.
 func (d Disk) ForPacks() int64 {
+	if d.LacksFiles() {
+		return -d.Reserve()
+	}
 	return d.Free - d.Reserve()
 }
 
