@@ -83,6 +83,26 @@ func TestANodeThatWasOnlySilentNeedsNoHistory(t *testing.T) {
 	Must(t, node.Steps().Confirm(r.ctx, rec))
 }
 
+// The history is gone, and no member has lasted.
+func TestANodeGoesOnAfterRestartsThatItHasMissed(t *testing.T) {
+	actor.NoteClusterFormat(actor.Format)
+	for _, restartsBefore := range []int{0, 1} {
+		t.Run(fmt.Sprint(restartsBefore, " restarts before"), func(t *testing.T) {
+			r := newRig(t)
+			node, rec := r.holdActor()
+			for range restartsBefore {
+				r.server.Restart(t, func(string) {})
+			}
+			rec = r.deliver(node, rec)
+			r.server.Restart(t, func(string) {})
+			r.deliver(r.reg, rec)
+			r.moveOn()
+			r.compact(r.ctx)
+			Must(t, node.Steps().Confirm(r.ctx, rec))
+		})
+	}
+}
+
 // A writer is frozen in a put. The registry is put back to just before that segment's claim, which nothing can show, and goes on.
 // On store servers the late put may also replace a segment that has the same number.
 func TestALateSegmentOfALostHistoryStaysOutOfTheCatalog(t *testing.T) {

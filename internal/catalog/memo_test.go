@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -71,15 +73,15 @@ func TestNoOldRegistryPassesWithOneHolderDownAndTheOthersOld(t *testing.T) {
 			}
 		}
 	}
-	w, err := start(dir)
-	wantError(t, "the start of a node that has seen more", err, ErrStoreBehind)
-	if w.IsFinal(err) {
-		t.Error("the node does not wait for the server that is down")
+	// If the node's disk is old or new too, all is as after a power cut with one dead machine.
+	w, err := start(t.TempDir())
+	wantError(t, "the start of a node with a new folder", err, store.ErrUnheard)
+	if w.IsFinal(err) || !strings.Contains(err.Error(), "`--without "+down.Name+"`") {
+		t.Errorf("the node does not wait for the server that is down, or does not say what to type: %v", err)
 	}
-
-	// This is F6 of the failure model. If the node's disk is old or new too, all is as after a power cut with one dead machine.
-	_, err = start(t.TempDir())
-	Must(t, err)
+	w.MemoDir = dir
+	w.Without = []string{down.Name}
+	wantError(t, "the start of a node that has seen more, at the operator's word", w.Begin(r.ctx), ErrStoreBehind)
 
 	down.Start()
 	Eventually(t, func() error {
@@ -90,6 +92,62 @@ func TestNoOldRegistryPassesWithOneHolderDownAndTheOthersOld(t *testing.T) {
 	})
 }
 
+func TestAStartWaitsForAServerOnlyOnceEveryMemberHasStopped(t *testing.T) {
+	r, c, kill := onServers(t, 4)
+	kill()
+	c.Servers[0].Kill()
+	start := func(without ...string) error {
+		own := Catalog{Store: c.Store(""), Key: r.Key}
+		w := &Writer{Catalog: own, Registry: r.server.Connect(t), Node: "node", Log: quiet, Without: without}
+		defer w.Registry.Close()
+		return w.Begin(r.ctx)
+	}
+	Eventually(t, func() error { return start() })
+	r.server.Restart(t, func(string) {})
+	wantError(t, "a start after the member's", start(), store.ErrUnheard)
+	Eventually(t, func() error { return start(c.Servers[0].Name) })
+	Eventually(t, func() error { return start() })
+}
+
+// The registry and the store are both put back. A node with a new folder starts first, and its claims pass those in the memo.
+func TestAMemoStopsANodeThatHasGoneOnWithAnOldHistory(t *testing.T) {
+	r := newRig(t)
+	r.record("early")
+	putBack := r.copyRegistry()
+	r.reg = r.server.Connect(t)
+	old := r.everything()
+	dir := t.TempDir()
+	r.recordWithMemo(dir, "confirmed")
+	start := func(dir string) error {
+		w := &Writer{Catalog: r.Catalog, Registry: r.server.Connect(t), Node: "other", Log: quiet, MemoDir: dir}
+		defer w.Registry.Close()
+		return w.Begin(r.ctx)
+	}
+	r.record("after a skip")
+	Must(t, start(dir))
+
+	putBack()
+	for _, o := range r.everything() {
+		if !slices.Contains(old, o) {
+			Must(t, store.DeleteObject(r.ctx, r.Store, o))
+		}
+	}
+	first := r.start("first")
+	r.change("in the old history")
+	r.await()
+	for range 100 {
+		_, err := r.reg.Catalog().ClaimNumber(r.ctx)
+		Must(t, err)
+	}
+	wantError(t, "the start of a node that has seen more", start(dir), ErrStoreBehind)
+	select {
+	case <-first.done:
+	case <-r.ctx.Done():
+	}
+	wantError(t, "the node that had started", first.stop(), ErrStoreBehind)
+	wantError(t, "a later start with a new folder", start(t.TempDir()), ErrStoreBehind)
+}
+
 func TestAMemoHoldsUpNoRegistryThatHasBeenRebuilt(t *testing.T) {
 	r := newRig(t)
 	dir := t.TempDir()
@@ -98,7 +156,7 @@ func TestAMemoHoldsUpNoRegistryThatHasBeenRebuilt(t *testing.T) {
 }
 
 func TestADamagedMemoSaysNothing(t *testing.T) {
-	dir, sound := t.TempDir(), memo{lineage: "abc", claim: 1234}
+	dir, sound := t.TempDir(), memo{lineage: "abc", claim: 1234, eraID: "XYZ"}
 	Must(t, writeMemo(dir, sound))
 	if seen, err := readMemo(dir); seen != sound || err != nil {
 		t.Fatalf("the memo reads as %v, %v", seen, err)

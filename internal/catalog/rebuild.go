@@ -240,6 +240,11 @@ func (b Rebuild) Run(ctx context.Context) (report Report, err error) {
 	if report.Contents, err = b.Registry.Rebuild(ctx, source); err != nil {
 		return Report{}, err
 	}
+	if b.hasServers() { // The nodes then need no second word on the servers that this rebuild has done without.
+		if err := b.Registry.NewVoucher().VouchForAll(ctx); err != nil {
+			b.Log.Warn("the first node to start will wait for all of the catalog's servers", "error", err)
+		}
+	}
 	if err := b.prune(ctx, saved, earlierGaps...); err != nil {
 		b.Log.Warn("the old catalog stays in the store until the next snapshot", "error", err)
 	}

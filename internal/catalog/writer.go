@@ -67,7 +67,8 @@ type Writer struct {
 	markAge time.Duration
 
 	generation   uint64
-	began        int64 // began is the registry's revision at the end of Begin.
+	began        int64       // began is the registry's revision at the end of Begin.
+	voucher      *kv.Voucher // voucher is nil unless the catalog is on store servers.
 	tenure       tenure
 	sharedTenure sharedTenure
 	rises        markRises
@@ -113,6 +114,10 @@ func (w *Writer) Begin(ctx context.Context) error {
 	state, err := w.Registry.Catalog().Begin(ctx)
 	w.generation = state.Generation
 	w.began = state.Revision
+	if err == nil && w.hasServers() {
+		w.voucher = w.Registry.NewVoucher()
+		_ = w.voucher.VouchForChecked(ctx) // If this fails, Run does it.
+	}
 	return err
 }
 
@@ -173,6 +178,9 @@ func (w *Writer) Run(ctx context.Context) error {
 	work.Go(func() { w.tendServers(life) })
 	work.Go(func() { w.answerInquiries(life) })
 	work.Go(func() { stop(w.VouchForMarks(life)) })
+	if w.voucher != nil {
+		work.Go(func() { keepVouching(life, w.voucher) })
+	}
 	if w.MemoDir != "" {
 		go w.keepMemo(life) // A disk that hangs must not hold up the node's stop.
 	}
@@ -232,6 +240,10 @@ func (w *Writer) standBy(ctx context.Context, terms *sync.WaitGroup, fail func(e
 		state, err := w.Registry.Catalog().State(ctx)
 		if err != nil {
 			continue
+		}
+		if state.Dispute != "" {
+			fail(disputed(state.Dispute))
+			return
 		}
 		if state.Progress != last.Progress {
 			progressAt = time.Now()

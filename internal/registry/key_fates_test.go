@@ -34,7 +34,7 @@ var fates = map[fate][]string{
 		schema.NodePrefix, schema.RejoinedPrefix, schema.AccuserPrefix, schema.LastBeatPrefix, schema.LogLengthsPrefix, schema.IdentityKey,
 		schema.FilledStartsKey, schema.StoreListPrefix,
 		schema.ExpectedPrefix, schema.BuildLogPrefix, schema.ColdCursorKey, schema.UpkeepPrefix, schema.RoomClaimsPrefix, schema.ScrubPrefix,
-		schema.CheckPrefix, schema.PartPrefix,
+		schema.CheckPrefix, schema.PartPrefix, schema.MemberStartPrefix, schema.VouchedPrefix, schema.SkipPrefix, schema.DisputeKey,
 	},
 	dropped: {schema.ClusterKey, schema.FloorKey, schema.GonePrefix, schema.StorePrefix, schema.LogPrefix},
 	originalOnly: {

@@ -58,6 +58,8 @@ type CatalogState struct {
 	Writer string
 	// Trouble is why the store has refused the catalog, if it has since the mark last rose.
 	Trouble string
+	// Dispute is empty unless a node has shown that the registry and the store have both been put back.
+	Dispute string
 	// Progress is the revision at which the mark last rose, or a writer last showed that it is alive.
 	Progress int64
 	// SlowPace is the time for a segment at which a writer gave up, unless one has been quick since.
@@ -121,6 +123,8 @@ func (c Catalog) StateIn(ctx context.Context, resp *pb.TxnResponse) CatalogState
 			s.Progress = max(s.Progress, row.ModRevision)
 		case schema.SlowPaceKey:
 			s.SlowPace = time.Duration(binary.BigEndian.Uint64(row.Value))
+		case schema.DisputeKey:
+			s.Dispute = string(row.Value)
 		case schema.TroubleKey:
 			s.Trouble = string(row.Value)
 		}
@@ -187,13 +191,51 @@ func (c Catalog) ClaimNumber(ctx context.Context) (Claim, error) {
 
 func putClaim(id string) *pb.RequestOp { return Put(schema.ClaimKey, []byte(id)) }
 
-// SkipClaims gives every later claim a number above least.
+// SkipClaims gives every later claim a number above least. It records the numbers that it leaves out.
 func (c Catalog) SkipClaims(ctx context.Context, least uint64) error {
 	s, err := c.State(ctx)
-	for err == nil && s.Claims < least {
-		notSince := When(Modified(schema.SkippedKey, pb.Compare_LESS, s.Revision+1))
-		s, err = c.changeState(ctx, notSince, Put(schema.SkippedKey, []byte(schema.BigEndian(s.skipped+least-s.Claims))))
+	// slack is how many claims may come between the read and the skip. It grows, so that a busy registry cannot starve the skip.
+	for slack := uint64(0); err == nil && s.Claims < least; slack = min(2*slack+1, math.MaxUint32) {
+		version := &pb.Compare_Version{Version: int64(s.Claims - s.skipped + slack + 1)}
+		fewClaims := &pb.Compare{Key: []byte(schema.ClaimKey), Target: pb.Compare_VERSION, Result: pb.Compare_LESS, TargetUnion: version}
+		s, err = c.changeState(ctx, When(Modified(schema.SkippedKey, pb.Compare_LESS, s.Revision+1), fewClaims),
+			Put(schema.SkippedKey, []byte(schema.BigEndian(s.skipped+least-s.Claims))),
+			Put(schema.SkipPrefix+schema.BigEndian(least), []byte(schema.BigEndian(s.Claims+slack)+rand.Text())))
 	}
+	return err
+}
+
+// EraID returns the random ID of the last skip before a claim, or "" if none is recorded. Two histories may skip to one number.
+func (c Catalog) EraID(ctx context.Context, claim uint64) (string, error) {
+	last := GetSpan(schema.Span{From: schema.SkipPrefix, To: schema.SkipPrefix + schema.BigEndian(claim)})
+	last.GetRequestRange().SortOrder = pb.RangeRequest_DESCEND
+	last.GetRequestRange().Limit = 1
+	resp, err := c.r.Read(ctx, last)
+	if err != nil || One(resp, 0) == nil {
+		return "", err
+	}
+	return string(One(resp, 0).Value[8:]), nil
+}
+
+// NeverMade reports whether the registry is sure not to have made a claim: it has not come so far, or has skipped that number,
+// or came to it by another skip than eraID's, unless that is empty.
+func (c Catalog) NeverMade(ctx context.Context, claim uint64, eraID string) (bool, error) {
+	if own, err := c.EraID(ctx, claim); err != nil || eraID != "" && own != eraID {
+		return err == nil, err
+	}
+	next := GetSpan(schema.Span{From: schema.SkipPrefix + schema.BigEndian(claim), To: schema.Prefixed(schema.SkipPrefix).To})
+	next.GetRequestRange().Limit = 1
+	resp, err := c.r.Read(ctx, next, GetCatalogState())
+	if err != nil {
+		return false, err
+	}
+	skip := One(resp, 0)
+	return claim > c.StateIn(ctx, resp).Claims || skip != nil && binary.BigEndian.Uint64(skip.Value) < claim, nil
+}
+
+// Dispute has every node refuse this registry, for a reason, until it has been rebuilt. The first reason stays.
+func (c Catalog) Dispute(ctx context.Context, reason string) error {
+	_, err := c.changeState(ctx, When(Absent(schema.DisputeKey)), Put(schema.DisputeKey, []byte(reason)))
 	return err
 }
 

@@ -284,7 +284,7 @@ func (p *Pool) Txn(ctx context.Context, t *pb.TxnRequest) (*pb.TxnResponse, erro
 			p.full.Store(len(trailer[logmark.FullKey]) > 0)
 		}
 		if err == nil && len(t.Success) > 0 { // A member that is behind may answer an empty transaction by itself.
-			p.unrecorded.note(processIn(trailer), t, resp)
+			p.unrecorded.note(trailer, t, resp)
 			answered(strings.TrimPrefix(c.Target(), scheme))
 			p.contact.heardFrom(processIn(trailer))
 			err = p.witness.hear(before, logmark.In(trailer))

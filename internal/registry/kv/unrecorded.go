@@ -7,12 +7,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/registry/logmark"
 	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
@@ -22,6 +27,7 @@ import (
 // passes the lost write's revision. Whoever waits for that would confirm a delivery, a commit or a change that is nowhere.
 //
 // So after losing touch, a client also looks for its latest write. A history that has that write has all the earlier ones.
+// If the history has been compacted, the rows that members write as they start still show whether it has parted from the client's.
 
 // errWriteLost means that the registry may not have a write that it had acknowledged to this client.
 var errWriteLost = fmt.Errorf("%w. It may have lost this process's last writes, which nobody had been told of", ErrReplaced)
@@ -36,6 +42,8 @@ const (
 type ownWrite struct {
 	put      *pb.PutRequest
 	revision int64
+	// start is the latest start that the member knew of as it answered. It is empty if some member may record no start.
+	start string
 }
 
 // unrecorded has this client's latest writes, until the catalog is known to have them. Its zero value is ready to use.
@@ -46,10 +54,14 @@ type unrecorded struct {
 }
 
 // note takes in a transaction that a member's process has answered.
-func (u *unrecorded) note(process string, t *pb.TxnRequest, resp *pb.TxnResponse) {
+func (u *unrecorded) note(trailer metadata.MD, t *pb.TxnRequest, resp *pb.TxnResponse) {
 	put := firstLastingPut(t, resp)
 	if put == nil {
 		return
+	}
+	process, start := processIn(trailer), ""
+	if actor.WrittenFormat() >= 11 {
+		start = strings.Join(trailer[logmark.StartKey], "")
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -57,7 +69,7 @@ func (u *unrecorded) note(process string, t *pb.TxnRequest, resp *pb.TxnResponse
 		u.latest = map[string]ownWrite{}
 	}
 	if revision := resp.Header.Revision; revision > u.latest[process].revision {
-		u.latest[process] = ownWrite{put: put, revision: revision}
+		u.latest[process] = ownWrite{put: put, revision: revision, start: start}
 	}
 }
 
@@ -98,6 +110,9 @@ func (u *unrecorded) all() []ownWrite {
 func (r *Client) checkOwnWrites(ctx context.Context) error {
 	for _, w := range r.pool.unrecorded.all() {
 		found, err := r.hasWrite(ctx, w)
+		if err == nil && !found {
+			found, err = r.hasHistoryOf(ctx, w)
+		}
 		if err != nil {
 			return err
 		}
@@ -107,6 +122,29 @@ func (r *Client) checkOwnWrites(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasHistoryOf reports whether the registry has the start that came before a write, and no other until that write's revision.
+// A history that had parted in between would have begun with a start of its own.
+func (r *Client) hasHistoryOf(ctx context.Context, w ownWrite) (bool, error) {
+	if w.start == "" {
+		return false, nil
+	}
+	resp, err := r.Run(ctx, GetSpan(schema.Prefixed(schema.MemberStartPrefix)))
+	if err != nil || resp.Header.Revision < w.revision {
+		return false, err
+	}
+	rows := All(resp, 0)
+	var since int64
+	if w.start != logmark.NoStart {
+		i := slices.IndexFunc(rows, func(row *mvccpb.KeyValue) bool { return string(row.Key) == schema.MemberStartPrefix+w.start })
+		if i < 0 {
+			return false, nil
+		}
+		since = rows[i].CreateRevision
+	}
+	isBetween := func(row *mvccpb.KeyValue) bool { return since < row.CreateRevision && row.CreateRevision <= w.revision }
+	return !slices.ContainsFunc(rows, isBetween), nil
 }
 
 // awaitLastingMember returns nil once a member is seen to have lasted. The error is errWriteLost if only others answer, several times.

@@ -30,6 +30,12 @@ const (
 // ProcessKey is in the trailer of each answer. Its value is random, and is new whenever the member starts.
 const ProcessKey = "torpor-process"
 
+// StartKey is in the trailer too. Its value is the latest process whose start the member has seen in the registry, or NoStart.
+const StartKey = "torpor-start"
+
+// NoStart says that the registry has recorded no start.
+const NoStart = "none"
+
 // HoldKey is in the metadata of a read that asks only to be held until the mark has reached its value, a revision.
 const HoldKey = "torpor-hold-for-mark"
 

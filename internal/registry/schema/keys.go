@@ -148,6 +148,7 @@ func SecretsChangedKey(owner string) string { return SecretsChangedPrefix + Buck
 const (
 	CatalogPrefix  = "m/"
 	ClaimKey       = "m/claim"       // → the latest claim's ID; the key's version counts the claims
+	DisputeKey     = "m/dispute"     // → what a node has seen that this registry and the store both lack
 	GenerationKey  = "m/generation"  // → a number
 	InterimKey     = "m/interim"     // → Mark, of the segments that may have only two copies
 	MarkKey        = logmark.MarkKey // → Mark

@@ -26,6 +26,13 @@ const (
 	RoomClaimsPrefix = UpkeepPrefix + "r/" // NAME → the claims of that node, while it has any
 )
 
+// These are evidence of which history a registry has. They mean nothing in a rebuilt one, so the catalog does not keep them.
+const (
+	MemberStartPrefix = UpkeepPrefix + "m/" // PROCESS → nothing; written by a member before it serves
+	VouchedPrefix     = UpkeepPrefix + "v/" // PROCESS → nothing; that member's registry has passed a check against the store
+	SkipPrefix        = UpkeepPrefix + "k/" // NUMBER → a lower number, and an ID; no claim after that one, up to NUMBER, was made
+)
+
 // BackupPrefix is followed by the random name of a backup that is under way. The value is a backupState. The catalog does not keep it.
 const BackupPrefix = CatalogPrefix + "backup/"
 

@@ -56,15 +56,14 @@ func (m *Member) learnIdentity(ctx context.Context, s *etcdserver.EtcdServer) {
 
 // addLogPoint ends each answer with a point that is committed, and is past all that the answer rests on.
 // It adds a name for this run of the server, by which a client can tell a restart from a broken connection.
-func (m *Member) addLogPoint(s *etcdserver.EtcdServer) grpc.UnaryServerInterceptor {
-	process := rand.Text()
+func (m *Member) addLogPoint(s *etcdserver.EtcdServer, r *run) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		resp, err := handle(ctx, req)
 		if m.identity.Load() == 0 {
 			m.learnIdentity(ctx, s)
 		}
 		at := logmark.Point{Registry: m.identity.Load(), Term: s.Term(), Index: max(s.CommittedIndex(), s.AppliedIndex())}
-		trailer := metadata.MD{logmark.Key: {at.String()}, logmark.ProcessKey: {process}}
+		trailer := metadata.MD{logmark.Key: {at.String()}, logmark.ProcessKey: {r.process}, logmark.StartKey: {*r.latestStart.Load()}}
 		if m.full.Load() {
 			trailer.Set(logmark.FullKey, "true")
 		}

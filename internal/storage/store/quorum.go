@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -9,6 +10,17 @@ import (
 
 // ErrUnheard means that a listing lacks an answer that its Quorum demands.
 var ErrUnheard = errors.New("a store server that may have a newer catalog does not answer")
+
+// UnheardError is ErrUnheard, with the servers that a listing has lacked.
+type UnheardError struct {
+	Names    []string
+	Failures []error
+}
+
+func (e *UnheardError) Error() string { return fmt.Sprintf("%v: %v", ErrUnheard, e.Failures) }
+
+// Unwrap returns ErrUnheard.
+func (e *UnheardError) Unwrap() error { return ErrUnheard }
 
 // A Quorum says which store servers the put or the listing of objects may do without. Under the zero Quorum a put makes
 // three copies, and a listing trusts any one holder of an object to have it still, which a server with an old disk does not.
@@ -23,6 +35,8 @@ type Quorum struct {
 	// HearMost fails a listing that lacks more than one server, or one machine or zone among several.
 	// So it does not rest on one holder, whose disk may be old.
 	HearMost bool
+	// HearEach makes HearMost do without none of the catalog's servers, since one may be the only holder whose disk is not old.
+	HearEach bool
 	// HearAll fails a listing unless every server that could hold an object answers.
 	HearAll bool
 	// Without has the names of the servers that HearMost and HearAll do not need. HearAll accepts their addresses too.

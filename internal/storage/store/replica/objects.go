@@ -152,8 +152,12 @@ func (a absence) checkExcused(q store.Quorum) error {
 // checkHeard returns store.ErrUnheard if q demands more answers from a set.
 func (a absence) checkHeard(q store.Quorum, set Servers) error {
 	unnamed := slices.DeleteFunc(slices.Clone(a.servers), func(s *Server) bool { return !q.CountsAsAbsent(s.StoreServer) })
-	if q.HearOneOfTwo && set.mayHideTwoCopies(a.servers) || set.isMoreThanOneLoss(unnamed) {
-		return fmt.Errorf("%w: %v", store.ErrUnheard, a.failures)
+	if q.HearOneOfTwo && set.mayHideTwoCopies(a.servers) || set.isMoreThanOneLoss(unnamed) || q.HearEach && len(unnamed) > 0 {
+		unheard := &store.UnheardError{Failures: a.failures}
+		for _, server := range a.servers {
+			unheard.Names = append(unheard.Names, server.Name)
+		}
+		return unheard
 	}
 	return a.checkExcused(q)
 }
