@@ -80,6 +80,9 @@ var (
 	ErrSaveRefused = errors.New("the sandbox refused")
 	// ErrPackNotFound means that every place that could hold a pack says that it does not.
 	ErrPackNotFound = errors.New("pack not found")
+	// ErrColdPackGone means that the cold tier answers, and says that it lacks a pack. That may pass, so it is no ErrDamaged.
+	ErrColdPackGone = errors.New("a pack of the actor's is gone from the cold tier, which had its only copy: " +
+		"put that back in its bucket, and see `torpor store check`")
 )
 
 // IsInPart reports whether err is an Error with InPart.

@@ -21,10 +21,13 @@ import (
 //
 // Preconditions: no other call is in progress.
 func (w *Writer) checkAsIfPutBack(ctx context.Context, check func(context.Context, store.Quorum) error) error {
-	// Both tries have HearOneOfTwo, because an interim segment may be all that shows the registry to be old.
+	// All the tries have HearOneOfTwo, because an interim segment may be all that shows the registry to be old.
 	q := store.Quorum{HearOneOfTwo: true, HearMost: true, Without: w.Without}
-	q.HearEach = w.hasServers() && !w.Registry.IsVouchedFor(ctx)
-	err := check(ctx, q)
+	err := check(ctx, q) // The servers that answer may be enough to show that the registry is old.
+	if err == nil && w.hasServers() && !w.Registry.IsVouchedFor(ctx) {
+		q.HearEach = true
+		err = check(ctx, q)
+	}
 	if !errors.Is(err, store.ErrUnheard) {
 		return err
 	}

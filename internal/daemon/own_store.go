@@ -37,7 +37,7 @@ func (d *daemon) holdFolders(ctx context.Context) (err error) {
 	}
 	if bucket, ok := d.single.(*store.S3); ok {
 		d.Log.Info("the store is a bucket", "endpoint", bucket.Endpoint())
-		bucket.TakesBallast = true
+		bucket.TakesSaves = true
 	}
 	d.atExit(d.single.Close)
 	return nil

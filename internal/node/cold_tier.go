@@ -1,5 +1,12 @@
 package node
 
+import (
+	"errors"
+
+	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/support/wait"
+)
+
 // A bucket may be slow or away for long. So an actor that needs the cold tier asks for a worker only once its
 // working set is on this node, and keeps no other actor from one.
 
@@ -12,10 +19,16 @@ type TieredCut interface{ ColdSize() (own, all int64) }
 func fetchFromColdTier(a *localActor, head *queuedRequest) {
 	set := &a.workingSet
 	set.wasCached = a.node.cfg.Runtime.Cached(set.root)
-	set.beginFetch(a.node, head)
-	a.node.mu.Lock()
-	defer a.node.mu.Unlock()
-	a.waitingFor = detailColdTier
+	explain := func(setback error) {
+		a.node.mu.Lock()
+		defer a.node.mu.Unlock()
+		a.waitingFor = detailColdTier
+		if errors.Is(setback, actor.ErrColdPackGone) {
+			a.waitingFor = setback.Error()
+		}
+	}
+	explain(nil)
+	set.beginFetch(wait.WithSetbacks(a.node.ctx, explain), a.node, head)
 }
 
 // noteColdPacks tells the incarnation's record what is left in the cold tier, for the commit of a cut.

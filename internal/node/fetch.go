@@ -28,7 +28,8 @@ type workingSet struct {
 	// These are set while the working set is fetched without a worker.
 	done   chan struct{}
 	cancel context.CancelFunc
-	err    error // err is set before done is closed.
+	// err is that of the fetch's context, and outcome the fetch's own. Both are set before done is closed.
+	err, outcome error
 
 	// fetchedAt is when that fetch ended, if this localActor saw it.
 	fetchedAt time.Time
@@ -75,7 +76,7 @@ func (a *localActor) stepFetch(v view) bool {
 	case set.inColdTier && len(v.drops) == 0 && !v.Closing:
 		fetchFromColdTier(a, v.head)
 	case set.cold && v.Order == schedule.Fetch:
-		set.beginFetch(a.node, v.head)
+		set.beginFetch(a.node.ctx, a.node, v.head)
 	default:
 		return false
 	}
@@ -84,8 +85,8 @@ func (a *localActor) stepFetch(v view) bool {
 
 // beginFetch fetches the working set in the background.
 // The fetch outlives the request, because its client will try again, and must not start from nothing.
-func (set *workingSet) beginFetch(n *Node, req *queuedRequest) {
-	ctx, cancel := context.WithTimeout(n.ctx, startTimeout)
+func (set *workingSet) beginFetch(ctx context.Context, n *Node, req *queuedRequest) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	rec := req.Record
 	done := make(chan struct{})
 	set.done = done
@@ -95,7 +96,7 @@ func (set *workingSet) beginFetch(n *Node, req *queuedRequest) {
 	go func() {
 		defer close(done)
 		defer cancel()
-		_ = n.cfg.Link.Fetch(tracing.NewScope(span).In(ctx), rec) // If the wake needs something that is damaged, it will say so.
+		set.outcome = n.cfg.Link.Fetch(tracing.NewScope(span).In(ctx), rec) // If the wake needs something that is damaged, it will say so.
 		set.err = ctx.Err()
 		span.End(set.err)
 	}()
@@ -117,6 +118,6 @@ func (a *localActor) endFetch(head *queuedRequest) {
 		if set.inColdTier {
 			where = "the cold tier's bucket"
 		}
-		a.wakeFailed(head, fmt.Errorf("its memory and files did not come from %s in time", where))
+		a.wakeFailed(head, fmt.Errorf("its memory and files did not come from %s in time (%v)", where, set.outcome))
 	}
 }

@@ -29,6 +29,7 @@ func isPermanent(err error) bool {
 // backOff sleeps for between half of delay and all of it, after a failure. If ctx ends first, the error gives both
 // reasons.
 func backOff(ctx context.Context, delay time.Duration, failure error) error {
+	wait.Setback(ctx, failure)
 	if wait.Sleep(ctx, delay/2+rand.N(delay/2)) == nil {
 		return nil
 	}

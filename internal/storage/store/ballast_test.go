@@ -31,7 +31,7 @@ func bucketWithQuota(t *testing.T, bytes, objects int) store.Scanner {
 	})
 	st, err := store.NewS3(t.Context(), b.URL)
 	Must(t, err)
-	st.TakesBallast = true
+	st.TakesSaves = true
 	return st
 }
 

@@ -31,9 +31,10 @@ type S3 struct {
 	client         minio.Core
 	bucket, prefix string
 
-	// TakesBallast may be set before the first put. It is for a cluster's own store, and not for a backup or the cold tier.
-	TakesBallast bool
-	ballast      ballast
+	// TakesSaves may be set before the first put, for a cluster's own store. It then holds ballast, and looks for each pack that
+	// it has put. A backup and the cold tier have looks of their own.
+	TakesSaves bool
+	ballast    ballast
 }
 
 // NewS3 opens s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]. The bucket must exist, and only the prefix is touched.
@@ -133,6 +134,8 @@ func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 		taken, err := s.putIfAbsent(ctx, s.key(id), data)
 		if taken {
 			err = s.compare(ctx, s, id, data)
+		} else if err == nil && s.TakesSaves && !IsObject(id) {
+			err = s.findEnd(ctx, id, data)
 		}
 		if err = orBucketFull(err); err != nil && !isFull(err) {
 			return fmt.Errorf("put pack %s: %w", id, err)
@@ -142,10 +145,28 @@ func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	switch {
 	case IsObject(id):
 		return s.ballast.putObject(ctx, s, put)
-	case s.TakesBallast:
+	case s.TakesSaves:
 		return s.ballast.putPack(ctx, s, put)
 	}
 	return put()
+}
+
+// findEnd returns nil if the bucket has the last bytes of a pack that it has just accepted. A commit cannot be taken back, so
+// a put that was dropped must fail its save. The catalog looks for its own segments.
+func (s *S3) findEnd(ctx context.Context, id actor.PackID, data []byte) error {
+	const endBytes = 32
+	off := max(len(data)-endBytes, 0)
+	e, err := s.get(ctx, id, off, len(data)-off)
+	if err == nil {
+		if end, _ := e.cut(off, len(data)-off); !bytes.Equal(end, data[off:]) {
+			err = errors.New("it ends in other bytes")
+		}
+	}
+	if err != nil {
+		// The error is not wrapped, since a pack that was never stored is not lost.
+		return fmt.Errorf("the bucket has accepted it, but does not show it: %v", err)
+	}
+	return nil
 }
 
 // PutIfAbsent is Put for a name that two writers may rightly want. It leaves any pack of that name as it is, and says so.

@@ -29,7 +29,7 @@ func orBucketFull(err error) error {
 
 // TendBallast implements Ballasted.
 func (s *S3) TendBallast(ctx context.Context) (hasRoom bool) {
-	return !s.TakesBallast || s.ballast.tend(ctx, s)
+	return !s.TakesSaves || s.ballast.tend(ctx, s)
 }
 
 func (s *S3) pieceKey(name string) string { return s.prefix + ballastFolder + "/" + name }

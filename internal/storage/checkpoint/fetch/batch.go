@@ -144,7 +144,9 @@ func (r *Reader) request(ctx context.Context, id actor.PackID, ranges []store.Ra
 		data, err = r.Store.(store.Gatherer).Gather(ctx, id, ranges, check)
 	}
 	span.End(err)
-	if err != nil && r.isCold(id) {
+	if errors.Is(err, store.ErrNotFound) && r.isCold(id) {
+		err = fmt.Errorf("%w: %w", ErrColdTier, actor.ErrColdPackGone)
+	} else if err != nil && r.isCold(id) {
 		err = fmt.Errorf("%w: %v", ErrColdTier, err)
 	}
 	if errors.Is(err, store.ErrNotFound) {

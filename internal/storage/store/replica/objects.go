@@ -283,7 +283,7 @@ func (all Servers) atMostPerMachine(n int) (kept Servers) {
 	return kept
 }
 
-// errLagging is the failure of a server that a listing has left behind.
+// errLagging is the failure of a server that a listing or a deletion has left behind.
 var errLagging = errors.New("it takes far longer than the others, so its disk may be stuck")
 
 // listObjects adds each server to the holders of its objects, and returns the error of each server that did not say.

@@ -284,33 +284,22 @@ func appendNames(facts []string, fact string, names []string) []string {
 func (s *Store) Delete(ctx context.Context, id actor.PackID) (found bool, err error) {
 	order := s.order(id)
 	var (
-		mu       sync.Mutex
 		deleted  int
 		failures []error
 	)
-	deleteOn := func(server *Server) {
-		var had bool
-		// No client waits for a deletion, so it uses Do, which does not take a slow server for one that is down.
-		err := server.Do(ctx, func(ctx context.Context) (err error) {
-			had, err = server.Delete(ctx, id)
-			return err
-		})
-		mu.Lock()
-		defer mu.Unlock()
-		if had {
-			deleted++
-		} else if err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", server.Name, err))
-		}
+	deleteOn := func(servers Servers) {
+		n, failed := servers.delete(ctx, id)
+		deleted += n
+		failures = append(failures, failed...)
 	}
 	split := min(likely, len(order))
-	order[:split].Each(deleteOn)
+	deleteOn(order[:split])
 	enough := len(failures) < min(Copies, len(order))
 	if deleted > 0 && deleted+len(failures) < Copies {
-		order[split:].Each(deleteOn)
+		deleteOn(order[split:])
 	} else if !enough { // Puts and repair have gone round those servers.
 		further := min(2*likely, len(order))
-		order[split:further].Each(deleteOn)
+		deleteOn(order[split:further])
 		enough = 2*len(failures) < further
 	}
 	if err := ctx.Err(); err != nil {
