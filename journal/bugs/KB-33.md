@@ -18,6 +18,8 @@ So a fix must also undo that commit, and tell those who wait for it. The stop lo
 
 [The mends for outages](../outages-make-no-work.md) do not reach it, since this store answers. It needs that undoing of a commit.
 
+Since [KJ-1](KJ-1.md), a pack that a bucket drops at once fails its save, and so never gets this far.
+
 ## Test
 
     go test ./internal/catalog -run TestAPackThatVanishesBeforeItsSegment

@@ -211,6 +211,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-51](KE-51.md): One held load could stop all of a guest's threads.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
+- [KJ-1](KJ-1.md): A save was confirmed though its bucket had dropped a pack.
+- [KJ-32](KJ-32.md): A node that stalled while members restarted ended itself.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
 - [KNO-2](KNO-2.md): One guest with a sparse heap got its node killed.
 - [KNO-3](KNO-3.md): Small guests that filled their outbound connections got the node killed.
@@ -255,6 +257,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LOG-5](LOG-5.md): A slow call of one timer held up the actor's other timers.
 - [LOG-6](LOG-6.md): The cancellation of a timer ignored `Torpor-Uid`.
 - [LOG-8](LOG-8.md): The answer after a fork named an older checkpoint than the fork had.
+- [MEM-4](MEM-4.md): A lone node died soon after it ran out of descriptors.
 - [MNT-1](MNT-1.md): One rotten inode stopped a restore, and stranded a growth.
 - [MNT-2](MNT-2.md): `ready` passed while the bucket refused every call.
 - [MNT-3](MNT-3.md): A backup rolled back the actors of nodes that had only stalled.
@@ -704,6 +707,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SEC-8](SEC-8.md): An answer with many headers held 3.5 MiB, and counted as 32 KiB.
 - [SEC-9](SEC-9.md): A sentry could make the node hold 64 KB for each byte.
 - [SEC-10](SEC-10.md): A rescue could use up the node's descriptors.
+- [STF-1](STF-1.md): A bucket at its quota stayed full for good.
+- [STF-2](STF-2.md): A store server with a stuck disk held up the collector.
+- [STF-3](STF-3.md): A passing read error of a folder was called a loss.
+- [STF-4](STF-4.md): A folder that ran out of inodes stayed full for good.
 - [STO-1](STO-1.md): A vacuum that met a full disk destroyed the packs that were put while it ran.
 - [STO-2](STO-2.md): A store that was a quarter replaced pages stayed full for good.
 - [STO-3](STO-3.md): When one machine with three store servers was lost, no node could start.
