@@ -76,7 +76,7 @@ func TestNoOldRegistryPassesWithOneHolderDownAndTheOthersOld(t *testing.T) {
 	// If the node's disk is old or new too, all is as after a power cut with one dead machine.
 	w, err := start(t.TempDir())
 	wantError(t, "the start of a node with a new folder", err, store.ErrUnheard)
-	if w.IsFinal(err) || !strings.Contains(err.Error(), "`--without "+down.Name+"`") {
+	if w.IsFinal(err) || !strings.Contains(fmt.Sprint(err), "`--without "+down.Name+"`") {
 		t.Errorf("the node does not wait for the server that is down, or does not say what to type: %v", err)
 	}
 	w.MemoDir = dir

@@ -104,22 +104,29 @@ func (b *ballast) putObject(ctx context.Context, h hold, put func() error) error
 	if !isFull(refusal) {
 		return refusal
 	}
-	return b.inTurn(ctx, func() error {
+	b.giveUp(ctx, h, func() bool {
+		refusal = put()
+		return !isFull(refusal)
+	})
+	return refusal
+}
+
+// giveUp drops the pieces that ctx may use, one by one, until that is enough.
+func (b *ballast) giveUp(ctx context.Context, h hold, isEnough func() bool) {
+	kept := ballastPieces / 2
+	if MayBorrow(ctx) {
+		kept = 0
+	}
+	// After an error, the caller is merely as short of room as it was.
+	_ = b.inTurn(ctx, func() error {
 		b.countedAt.Store(nil)
 		held, err := h.listPieces(ctx)
-		if err != nil {
-			return refusal
-		}
-		kept := ballastPieces / 2
-		if MayBorrow(ctx) {
-			kept = 0
-		}
-		for i := ballastPieces - 1; i >= kept && isFull(refusal); i-- {
-			if slices.Contains(held, pieceName(i)) && h.dropPiece(ctx, pieceName(i)) == nil {
-				refusal = put()
+		for i := ballastPieces - 1; i >= kept; i-- {
+			if slices.Contains(held, pieceName(i)) && h.dropPiece(ctx, pieceName(i)) == nil && isEnough() {
+				break
 			}
 		}
-		return refusal
+		return err
 	})
 }
 

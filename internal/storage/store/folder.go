@@ -156,6 +156,7 @@ func (f *Folder) Put(ctx context.Context, id actor.PackID, data []byte) error {
 		return fmt.Errorf("make the store in %s: %w", f.root.path, err)
 	}
 	if IsObject(id) {
+		f.leaveSlack(ctx, len(data))
 		return f.ballast.putObject(ctx, f, func() error { return f.put(ctx, id, data) })
 	}
 	return f.ballast.putPack(ctx, f, func() error {

@@ -54,6 +54,17 @@ func (f *Folder) checkRoom(bytes int, mayBorrow bool) error {
 	return f.orFull(syscall.ENOSPC)
 }
 
+// leaveSlack gives up ballast before an object takes the disk's last bytes, since a registry on that disk needs some too.
+func (f *Folder) leaveSlack(ctx context.Context, bytes int) {
+	hasSlack := func() bool {
+		disk, err := f.Disk()
+		return err != nil || disk.Free >= int64(bytes)+Ballast/2
+	}
+	if !hasSlack() {
+		f.ballast.giveUp(ctx, f, hasSlack)
+	}
+}
+
 // orFull returns the error of a put for which there is no room, if err says that. Otherwise it returns err.
 func (f *Folder) orFull(err error) error {
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
