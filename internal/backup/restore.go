@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,11 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/catalog"
 	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/schema"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -114,6 +118,9 @@ func clearTarget(ctx context.Context, to store.ObjectStore) error {
 func (c *copier) complete(ctx context.Context, from, to store.ObjectStore, secret *trust.Keys, s Summary, keys catalog.Keys) error {
 	wrappings, err := datakey.Wrappings(ctx, from, secret, c.key)
 	if err == nil {
+		err = adoptFormat(ctx, keys)
+	}
+	if err == nil {
 		err = store.MarkFormat(ctx, to)
 	}
 	if err == nil {
@@ -127,6 +134,22 @@ func (c *copier) complete(ctx context.Context, from, to store.ObjectStore, secre
 		return err
 	}
 	return inParallel(ctx, packsHolding(wrappings), 1, c.copyPack)
+}
+
+// adoptFormat has this process write the format of the cluster that some keys come from, since it has no registry to ask.
+func adoptFormat(ctx context.Context, keys catalog.Keys) error {
+	errFound := errors.New("the format has been found")
+	err := keys(ctx, func(c kv.Change) error {
+		if c.Key != schema.FormatKey {
+			return nil
+		}
+		_, err := kv.FormatIn(&mvccpb.KeyValue{Value: c.Value})
+		return cmp.Or(err, errFound)
+	})
+	if errors.Is(err, errFound) {
+		return nil
+	}
+	return err
 }
 
 // ErrNotStopped means that a cluster's node may have requests in its log or its registry, of which the catalog knows nothing.
