@@ -64,7 +64,8 @@ func (s awayFor) Read(ctx context.Context, id actor.PackID, off, n int, check fu
 
 func TestABackupWaitsForADiskThatIsAwayForAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		from, key, id := newFolder(t), new(pack.Key), NewID()
+		from := newFolder(t)
+		key, id := new(pack.Key), NewID()
 		Must(t, from.Put(t.Context(), id, pack.NewBuilder(key, id, 1, nil).Finish()))
 		c := newCopier(awayFor{from, time.Now().Add(3 * time.Second)}, newFolder(t), key, new(Progress))
 		Must(t, c.copyPacks(t.Context(), "actor a", []actor.PackID{id}))
