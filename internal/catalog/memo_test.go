@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -52,8 +53,10 @@ func TestNoOldRegistryPassesWithOneHolderDownAndTheOthersOld(t *testing.T) {
 		w := &Writer{Catalog: own, Registry: r.server.Connect(t), Node: "node", Log: quiet, MemoDir: dir}
 		return w, w.Begin(r.ctx)
 	}
-	_, err := start(dir)
-	Must(t, err)
+	Eventually(t, func() error {
+		_, err := start(dir)
+		return err
+	})
 
 	putBack()
 	segments := r.objects(kindSegment)
@@ -81,7 +84,7 @@ func TestNoOldRegistryPassesWithOneHolderDownAndTheOthersOld(t *testing.T) {
 	}
 	w.MemoDir = dir
 	w.Without = []string{down.Name}
-	wantError(t, "the start of a node that has seen more, at the operator's word", w.Begin(r.ctx), ErrStoreBehind)
+	wantError(t, "the start of a node that has seen more, at the operator's word", heard(r, w), ErrStoreBehind)
 
 	down.Start()
 	Eventually(t, func() error {
@@ -90,6 +93,17 @@ func TestNoOldRegistryPassesWithOneHolderDownAndTheOthersOld(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// heard returns the result of a node's start, once no server that is up has been too slow for it.
+func heard(r *rig, w *Writer) (err error) {
+	Eventually(r, func() error {
+		if err = w.Begin(r.ctx); errors.Is(err, store.ErrUnheard) {
+			return err
+		}
+		return nil
+	})
+	return err
 }
 
 func TestAStartWaitsForAServerOnlyOnceEveryMemberHasStopped(t *testing.T) {
