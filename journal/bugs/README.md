@@ -229,6 +229,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KJ-23](KJ-23.md): A token for the prefix `bob-` got the memory of actor `bob` once that was rebased.
 - [KJ-2](KJ-2.md): A sound guest was locked out after one crash during a split request.
+- [KJ-1](KJ-1.md): A save was confirmed though its bucket had dropped a pack.
+- [KJ-32](KJ-32.md): A node that stalled while members restarted ended itself.
 - [KJ-7](KJ-7.md): Through E2B's API or a preview, a write overwrote one that came later.
 - [KJ-8](KJ-8.md): On a kept connection, one client's body became a request, and the next client got its answer.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -275,6 +277,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LOG-5](LOG-5.md): A slow call of one timer held up the actor's other timers.
 - [LOG-6](LOG-6.md): The cancellation of a timer ignored `Torpor-Uid`.
 - [LOG-8](LOG-8.md): The answer after a fork named an older checkpoint than the fork had.
+- [MEM-4](MEM-4.md): A lone node died soon after it ran out of descriptors.
 - [MEM-1](MEM-1.md): A read from a Unix stream socket into a mapped file put zeros in the file.
 - [MEM-2](MEM-2.md): After a wake the pager filled pages that the guest never touched, and a process that fitted was killed.
 - [MNT-1](MNT-1.md): One rotten inode stopped a restore, and stranded a growth.
@@ -740,6 +743,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SEC-8](SEC-8.md): An answer with many headers held 3.5 MiB, and counted as 32 KiB.
 - [SEC-9](SEC-9.md): A sentry could make the node hold 64 KB for each byte.
 - [SEC-10](SEC-10.md): A rescue could use up the node's descriptors.
+- [STF-1](STF-1.md): A bucket at its quota stayed full for good.
+- [STF-2](STF-2.md): A store server with a stuck disk held up the collector.
+- [STF-3](STF-3.md): A passing read error of a folder was called a loss.
+- [STF-4](STF-4.md): A folder that ran out of inodes stayed full for good.
 - [STO-1](STO-1.md): A vacuum that met a full disk destroyed the packs that were put while it ran.
 - [STO-2](STO-2.md): A store that was a quarter replaced pages stayed full for good.
 - [STO-3](STO-3.md): When one machine with three store servers was lost, no node could start.
@@ -809,6 +816,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
 - [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
+- [UPG-3](UPG-3.md): Tidying destroyed a sleeper if the bucket dropped one put.
+- [UPG-5](UPG-5.md): A restore marked its store with the previous format.
 - [USE-1](USE-1.md): `exec` said that a command which had run was not delivered.
 - [USE-2](USE-2.md): A new `Session` hid a rollback from its retrying client.
 - [USE-3](USE-3.md): A retrying client missed a rollback that followed one that it was told of.

@@ -30,6 +30,11 @@ type S3 struct {
 	rivalry
 	client         minio.Core
 	bucket, prefix string
+
+	// TakesSaves may be set before the first put, for a cluster's own store. It then holds ballast, and looks for each pack that
+	// it has put. A backup and the cold tier have looks of their own.
+	TakesSaves bool
+	ballast    ballast
 }
 
 // NewS3 opens s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]. The bucket must exist, and only the prefix is touched.
@@ -125,16 +130,41 @@ func (s *S3) Put(ctx context.Context, id actor.PackID, data []byte) error {
 	if err := s.Contested(); err != nil {
 		return err
 	}
-	taken, err := s.putIfAbsent(ctx, s.key(id), data)
-	if taken {
-		err = s.compare(ctx, s, id, data)
+	put := func() error {
+		taken, err := s.putIfAbsent(ctx, s.key(id), data)
+		if taken {
+			err = s.compare(ctx, s, id, data)
+		} else if err == nil && s.TakesSaves && !IsObject(id) {
+			err = s.findEnd(ctx, id, data)
+		}
+		if err = orBucketFull(err); err != nil && !isFull(err) {
+			return fmt.Errorf("put pack %s: %w", id, err)
+		}
+		return err
 	}
-	if isOutOfSpace(err) {
-		err = fmt.Errorf("the store is full: its bucket has no space (%w): delete actors, or give it more", err)
-		return &actor.StoreError{Cause: actor.StoreFull, Err: err}
+	switch {
+	case IsObject(id):
+		return s.ballast.putObject(ctx, s, put)
+	case s.TakesSaves:
+		return s.ballast.putPack(ctx, s, put)
+	}
+	return put()
+}
+
+// findEnd returns nil if the bucket has the last bytes of a pack that it has just accepted. A commit cannot be taken back, so
+// a put that was dropped must fail its save. The catalog looks for its own segments.
+func (s *S3) findEnd(ctx context.Context, id actor.PackID, data []byte) error {
+	const endBytes = 32
+	off := max(len(data)-endBytes, 0)
+	e, err := s.get(ctx, id, off, len(data)-off)
+	if err == nil {
+		if end, _ := e.cut(off, len(data)-off); !bytes.Equal(end, data[off:]) {
+			err = errors.New("it ends in other bytes")
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("put pack %s: %w", id, err)
+		// The error is not wrapped, since a pack that was never stored is not lost.
+		return fmt.Errorf("the bucket has accepted it, but does not show it: %v", err)
 	}
 	return nil
 }
@@ -168,20 +198,16 @@ var ErrUnconditional = errors.New("the bucket's service ignores If-None-Match, s
 // CheckPuts returns ErrUnconditional if the service takes two puts of one key. It leaves one small object in the bucket.
 func (s *S3) CheckPuts(ctx context.Context) error {
 	for range 2 {
-		taken, err := s.putIfAbsent(ctx, s.prefix+probeName, []byte("Torpor checks with this object that a put cannot replace it.\n"))
+		var taken bool
+		err := s.ballast.putObject(ctx, s, func() (err error) {
+			taken, err = s.putIfAbsent(ctx, s.prefix+probeName, []byte("Torpor checks with this object that a put cannot replace it.\n"))
+			return orBucketFull(err)
+		})
 		if taken || err != nil {
 			return err
 		}
 	}
 	return ErrUnconditional
-}
-
-// isOutOfSpace reports whether a service has refused a put for want of space. S3 has no error for that, so these are
-// HTTP's status, and the codes that Ceph and MinIO give for a quota.
-func isOutOfSpace(err error) bool {
-	refusal := minio.ToErrorResponse(err)
-	return refusal.StatusCode == http.StatusInsufficientStorage ||
-		refusal.Code == "QuotaExceeded" || refusal.Code == "XMinioAdminBucketQuotaExceeded"
 }
 
 // Delete implements Store.
