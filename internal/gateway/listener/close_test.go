@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -47,5 +48,38 @@ func TestAGracefulCloseAnswersAllWhoGotIn(t *testing.T) {
 	clients.Wait()
 	for !front.Empty() { // If a connection stays open, the test times out.
 		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestOnlyChunksThatAreBrokenOffEndInWhatIsNoChunk(t *testing.T) {
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/sized" {
+			w.Header().Set("Content-Length", "5")
+		}
+		_, _ = io.WriteString(w, "part")
+		if r.URL.Path != "/unbegun" {
+			_ = http.NewResponseController(w).Flush()
+		}
+		if r.URL.Path != "/whole" {
+			panic(http.ErrAbortHandler)
+		}
+	})}
+	front, err := Listen(t.Context(), "127.0.0.1:0", server)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	go server.Serve(front)
+	for path, want := range map[string]string{"/cut": "4\r\npart\r\n!", "/whole": "4\r\npart\r\n0\r\n\r\n", "/sized": "part", "/unbegun": ""} {
+		conn, err := net.Dial("tcp", front.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.WriteString(conn, "GET "+path+" HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+		all, _ := io.ReadAll(conn)
+		conn.Close()
+		if _, body, _ := strings.Cut(string(all), "\r\n\r\n"); body != want || want == "" && len(all) > 0 {
+			t.Errorf("%s gave %q, want the body %q", path, all, want)
+		}
 	}
 }

@@ -52,6 +52,10 @@ type Conn struct {
 	// handlerDeadline is set while a handler has set its own deadline for writes.
 	handlerDeadline atomic.Bool
 	writeCharge     atomic.Pointer[WriteCharge]
+	// answerWritten is set if the current answer has begun, and its last write was whole.
+	answerWritten atomic.Bool
+	// chunksBrokenOff is set once the handler has aborted an answer that has no length.
+	chunksBrokenOff atomic.Bool
 
 	// ahead has the byte that readPlain has taken from TLS before the server asked for it. Only one read runs at a time.
 	ahead []byte
@@ -149,6 +153,7 @@ func (c *Conn) resetAfterAnswer() {
 	c.bodyUnread.Store(false)
 	c.handled.Store(false)
 	c.handlerDeadline.Store(false)
+	c.answerWritten.Store(false)
 	c.writeCharge.Store(nil)
 	c.lastAnswerEnd.Store(now())
 	c.lastAnswerWrite.Store(c.pipeline.noteAnswerEnd())
@@ -234,7 +239,9 @@ func (c *Conn) write(p []byte) (int, error) {
 	if !c.handlerDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(c.listener.StallTimeout)) // If this fails, so does Write.
 	}
-	return c.Conn.Write(p)
+	n, err := c.Conn.Write(p)
+	c.answerWritten.Store(err == nil && !isContinue(p))
+	return n, err
 }
 
 // SetWriteDeadline implements net.Conn. With no deadline, a write fails once the client has taken nothing for
@@ -253,8 +260,15 @@ func (c *Conn) CloseWrite() error {
 	return c.socket.CloseWrite()
 }
 
-// Close implements net.Conn.
+// noChunk cannot begin a chunk. After "Connection: close", Node 20's fetch takes a plain close or a reset for the end of a chunked body.
+const noChunk = "!"
+
+// Close implements net.Conn. It makes sure that no client takes an answer which was broken off for a whole one.
 func (c *Conn) Close() error {
+	if c.chunksBrokenOff.Swap(false) && c.answerWritten.Load() {
+		c.handlerDeadline.Store(false)
+		_, _ = c.write([]byte(noChunk)) // If this fails, the client has gone or stalled.
+	}
 	c.listener.conns.Delete(c)
 	c.endCharge()
 	c.socket.closing.Store(true)

@@ -126,6 +126,13 @@ func withChecks(next http.Handler) http.HandlerFunc {
 		if !sure {
 			w.Header().Set("Connection", "close")
 		}
+		hasReturned := false
+		defer func() {
+			if !hasReturned && r.ProtoAtLeast(1, 1) && r.Method != http.MethodHead && w.Header().Get("Content-Length") == "" {
+				c.chunksBrokenOff.Store(true)
+			}
+		}()
 		next.ServeHTTP(w, r)
+		hasReturned = true
 	}
 }
