@@ -41,6 +41,8 @@ type Agent struct {
 	defaults protocol.Init
 	// processes lists the running processes, oldest first.
 	processes []*process
+	// abandoned has the names of the latest streams whose processes must not run. See abandon.
+	abandoned []string
 	// watchers counts the watchers that were ever made, to number them.
 	watchers int
 	// awakeUntil is the end of the longest hold that the agent has asked for.

@@ -234,3 +234,47 @@ func TestAnUploadThatWaitsForAnotherKeepsNoneOfItsBytes(t *testing.T) {
 		t.Errorf("the file has %d bytes, and the last upload had %d (%v)", len(got), len(want), err)
 	}
 }
+
+// A store through a mapping changes neither a file's size nor its times.
+func TestADownloadSeesAChangeThatNoTimeShows(t *testing.T) {
+	for _, size := range []int{protocol.KeptAbove / 2, 2 * protocol.KeptAbove} {
+		for _, isResumed := range []bool{false, true} {
+			a := New("", "")
+			path := filepath.Join(t.TempDir(), "file")
+			old := strings.Repeat("o", size)
+			write := func(content string) {
+				f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+				check(t, err)
+				defer f.Close()
+				_, err = f.WriteString(content)
+				check(t, err)
+				check(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+			}
+			write(old)
+			change := sync.OnceFunc(func() { write(old[:5000] + strings.Repeat("n", size-10_000) + old[:5000]) })
+
+			// This client resumes after each cut, until it has the file or is told of another version.
+			var got, version string
+			for len(got) < size {
+				req := httptest.NewRequest(http.MethodGet, "/files?path="+path, nil)
+				req.Header.Set(protocol.HeaderDownload, "name")
+				req.Header.Set("Range", fmt.Sprintf("bytes=%d-", len(got)))
+				if isResumed && got == "" {
+					req.Header.Set("Range", "bytes=0-7999")
+				}
+				answer := lateClient{httptest.NewRecorder(), change}
+				a.ServeHTTP(answer, req)
+				change()
+				if got != "" && answer.Header().Get("ETag") != version {
+					break
+				}
+				version = answer.Header().Get("ETag")
+				got += answer.Body.String()
+			}
+			if len(got) == size && got != old {
+				t.Errorf("a download of %d bytes, of which it is %v that it was resumed, has ended well with a mixture", size, isResumed)
+			}
+			a.downloads.forget("name")
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"bytes"
 	"compress/gzip"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"mime"
@@ -15,7 +17,6 @@ import (
 	"syscall"
 
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
-	"github.com/torpor-dev/torpor/internal/agent/tree"
 )
 
 // openFile refuses all but a regular file. A FIFO or a device could keep the mailbox waiting for ever.
@@ -56,20 +57,28 @@ func (a *Agent) download(c *call) error {
 	shared, leave := a.transfers.join(info)
 	defer leave()
 	shared.contents.RLock()
-	f, info, done, err := a.downloads.open(name, path)
-	version := &tree.ReadLog{From: oneVersion{f, shared, shared.overwrites}}
-	shared.contents.RUnlock()
+	k, done, err := a.downloads.open(name, path)
 	if err != nil {
+		shared.contents.RUnlock()
 		return err
 	}
 	defer done()
-	check := func() error {
-		if version.IsStillIn(f, info) {
-			return nil
-		}
-		a.downloads.forget(name) // A request for the rest then gets another ETag.
-		return errOverwritten
+	info = k.info
+	content := io.NewSectionReader(oneVersion{&k.read, shared, shared.overwrites}, 0, info.Size())
+	version := k.version()
+	if info.Size() > 0 && info.Size() <= protocol.KeptAbove {
+		// Nothing is kept of a small file between two responses, so its ETag covers its bytes.
+		whole := make([]byte, info.Size())
+		var n int
+		n, err = k.read.ReadAt(whole, 0)
+		content = io.NewSectionReader(bytes.NewReader(whole), 0, int64(n))
+		version += fmt.Sprintf("-%x", crc32.ChecksumIEEE(whole))
 	}
+	shared.contents.RUnlock()
+	if err != nil && err != io.EOF {
+		return err
+	}
+	err = nil
 	h := c.w.Header()
 	// A browser must still only save the file, since it is the guest's, and may come from the API's own origin.
 	h.Set("Content-Type", "application/octet-stream")
@@ -81,22 +90,22 @@ func (a *Agent) download(c *call) error {
 	switch ranged := c.r.Header.Get("Range") != ""; {
 	case info.Size() == 0 && !ranged:
 		// The files of /proc claim to be empty, so this one is read to its end.
-		_, err = io.Copy(struct{ io.Writer }{c.w}, f)
+		_, err = io.Copy(struct{ io.Writer }{c.w}, k.file)
 	case c.r.Header.Get("Accept-Encoding") == "gzip" && !ranged:
 		// Only exactly "gzip" counts, and not the list of encodings that clients send unasked.
 		h.Set("Content-Encoding", "gzip")
 		c.begin()
 		z, _ := gzip.NewWriterLevel(c.w, gzip.BestSpeed)
-		if _, err = io.Copy(z, io.NewSectionReader(version, 0, info.Size())); err == nil {
-			err = check()
+		if _, err = io.Copy(z, content); err == nil {
+			err = k.check()
 		}
 		if err == nil {
 			err = z.Close()
 		}
 	default:
-		h.Set("ETag", fmt.Sprintf(`"%x-%x-%x"`, info.ModTime().UnixNano(), info.Size(), info.Sys().(*syscall.Stat_t).Ino))
-		w := &checkedEnd{ResponseWriter: c.w, check: check}
-		http.ServeContent(w, c.r, "", info.ModTime(), io.NewSectionReader(version, 0, info.Size()))
+		h.Set("ETag", `"`+version+`"`)
+		w := &checkedEnd{ResponseWriter: c.w, check: k.check}
+		http.ServeContent(w, c.r, "", info.ModTime(), content)
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler)

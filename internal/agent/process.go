@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,6 +36,9 @@ type process struct {
 	logged bool
 	// isJob is set if it holds the actor awake.
 	isJob bool
+	// stream is the name of the stream that started it, if that has one.
+	stream   string
+	timedOut atomic.Bool
 }
 
 func (a *Agent) start(c *call, req protocol.Start) error {
@@ -44,6 +48,10 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 			return err
 		}
 		p := &process{Process: protocol.Process{Tag: req.Tag, Config: req.Process}, logged: c.r.Header.Get(protocol.HeaderSandbox) != ""}
+		p.stream = c.r.Header.Get(protocol.HeaderStream)
+		if a.isAbandoned(p.stream) {
+			return errAbandoned
+		}
 		outputs, err := p.spawn(acc, req, a.defaultEnv(c))
 		if err != nil {
 			return err
@@ -57,6 +65,10 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 		a.mu.Lock()
 		a.processes = append(a.processes, p)
 		a.mu.Unlock()
+		if a.isAbandoned(p.stream) {
+			_ = p.child.signal(syscall.SIGKILL) // It may have ended already.
+			s.discard(0)
+		}
 		a.keepAwake(c.w, time.Duration(req.KeepAwakeMs)*time.Millisecond)
 		if req.Job {
 			p.isJob = true
@@ -67,7 +79,10 @@ func (a *Agent) start(c *call, req protocol.Start) error {
 			a.streams.tie(p.child, s)
 		}
 		timeout := c.duration(protocol.HeaderTimeout, time.Millisecond)
-		cancelTimeout := p.child.killAfter(timeout, func() { s.finish(timedOut(timeout)) })
+		cancelTimeout := p.child.killAfter(timeout, func() {
+			p.timedOut.Store(true)
+			s.finish(timedOut(timeout))
+		})
 		go a.supervise(p, outputs, cancelTimeout, req.WaitOutput)
 		return nil
 	})
@@ -209,6 +224,7 @@ func (a *Agent) supervise(p *process, outputs []output, cancelTimeout func(), wa
 	p.child.passOnFatalSignal(status)
 	cancelTimeout()
 	end := endOf(status)
+	end.TimedOut = p.timedOut.Load() && status.Signaled()
 	p.log("ended: %s", end.Status)
 	end.OutputOpen = p.awaitOutput(outputs, open, drained)
 	if p.terminal != nil {

@@ -136,3 +136,22 @@ func TestAFullStreamWaitsForNobodyInACopy(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartThatComesAfterItsAbandonmentRunsNothing(t *testing.T) {
+	if os.Getuid() != 0 {
+		skip.Loudly(t, "the guest agent needs root")
+	}
+	a := New("", "")
+	_, err := a.release(nil, protocol.Resume{Stream: "late", Kill: true})
+	check(t, err)
+	path := filepath.Join(t.TempDir(), "ran")
+	start := protocol.Start{Process: protocol.Config{Cmd: "touch", Args: []string{path}, Cwd: "/"}}
+	body := bytes.NewReader(protocol.AppendFrame(nil, 0, encode(start)))
+	req := httptest.NewRequest(http.MethodPost, "/process.Process/Start?username=root", body)
+	req.Header.Set("Content-Type", protocol.StreamType)
+	req.Header.Set(protocol.HeaderStream, "late")
+	a.ServeHTTP(httptest.NewRecorder(), req)
+	if _, err := os.Stat(path); err == nil {
+		t.Error("the command has run")
+	}
+}

@@ -239,6 +239,9 @@ func (a *Agent) keep(_ *call, req protocol.Resume) (any, error) {
 
 func (a *Agent) release(_ *call, req protocol.Resume) (any, error) {
 	a.streams.forget(req.Stream, req.After)
+	if req.Kill {
+		a.abandon(req.Stream)
+	}
 	a.downloads.forget(req.Stream)
 	if uploadName.MatchString(req.Stream) {
 		a.uploads.discard(req.Stream)

@@ -46,6 +46,8 @@ type follower struct {
 	*stream
 	// followsJobs is set if the stream ends when the output is closed, and not when the process ends.
 	followsJobs bool
+	// onlyLooks is set for a stream of read. What only such streams get is kept too.
+	onlyLooks bool
 }
 
 // add takes output, and does not keep the slice. The caller must then wait for room in the streams that it returns.
@@ -54,6 +56,7 @@ func (t *transcript) add(channel protocol.Channel, output []byte) (fed []*stream
 	defer t.mu.Unlock()
 	t.printed += int64(len(output))
 	piece := chunk{output, channel, t.printed}
+	isTaken := false
 	for _, f := range t.followers {
 		if f.finished() {
 			continue
@@ -63,9 +66,10 @@ func (t *transcript) add(channel protocol.Channel, output []byte) (fed []*stream
 		}
 		if f.addOutput(piece) {
 			fed = append(fed, f.stream)
+			isTaken = isTaken || !f.onlyLooks
 		}
 	}
-	if fed == nil {
+	if !isTaken {
 		t.backlog.add(piece)
 	}
 	return fed
@@ -113,11 +117,14 @@ func (t *transcript) settle(s *stream, after uint64) {
 	if i < 0 {
 		return
 	}
+	onlyLooks := t.followers[i].onlyLooks
 	t.followers = slices.Delete(slices.Clone(t.followers), i, i+1)
 	rest := s.remainder(after)
 	t.received = max(t.received, rest.received)
 	t.wanted = t.wanted || t.end != nil && !rest.sawEnd
-	t.backlog.add(rest.chunks...)
+	if !onlyLooks {
+		t.backlog.add(rest.chunks...)
+	}
 }
 
 // connect gives a stream the output that no client has been sent, and then all that follows.
@@ -139,7 +146,7 @@ func (t *transcript) connect(s *stream) error {
 	if from < t.printed {
 		unsent = inOrder(append(t.backlog.read(), held...), from)
 	}
-	t.attachLocked(follower{s, t.end != nil}, unsent, t.printed-from-lengthOf(unsent))
+	t.attachLocked(follower{stream: s, followsJobs: t.end != nil}, unsent, t.printed-from-lengthOf(unsent))
 	return nil
 }
 
@@ -156,7 +163,7 @@ func (t *transcript) read(s *stream, follow bool) {
 			kept = append(kept, rest.chunks...)
 		}
 	}
-	t.attachLocked(follower{s, true}, inOrder(kept, 0), t.backlog.dropped)
+	t.attachLocked(follower{stream: s, followsJobs: true, onlyLooks: true}, inOrder(kept, 0), t.backlog.dropped)
 	if !follow {
 		t.finishLocked(s)
 	}

@@ -203,3 +203,21 @@ func TestABacklogKeepsAsMuchOfSmallPiecesAsOfLarge(t *testing.T) {
 		t.Errorf("%d bytes can be read", kept)
 	}
 }
+
+func TestALookTakesNothingOutOfWhatIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPrinter(t)
+		p.agent.streams.forget("first", 0)
+		p.print("before,")
+		look := open(t, &p.agent.streams, "look")
+		p.read(look, true)
+		r := read(look, 0)
+		p.print("seen,")
+		r.hangUp()
+		p.agent.streams.forget("look", 3)
+		p.print("after")
+		if got, dropped, err := p.hear(readAll); got != "before,seen,after" || dropped != 0 {
+			t.Errorf("%q is kept, with %d bytes dropped: %v", got, dropped, err)
+		}
+	})
+}

@@ -99,6 +99,8 @@ type End struct {
 	Error    string `json:"error,omitempty"`
 	// OutputOpen says that a child of the process still has its output open. What that writes from now on is kept for a later client.
 	OutputOpen bool `json:"outputOpen,omitempty"`
+	// TimedOut says that the process was killed at its timeout. The stream that started it gets DeadlineExceeded instead.
+	TimedOut bool `json:"timedOut,omitempty"`
 }
 
 // Event is a step in a process's life. One field is set, or none in a keepalive.
@@ -121,6 +123,8 @@ type Message struct {
 type Resume struct {
 	Stream string `json:"stream"`
 	After  uint64 `json:"after"`
+	// Kill has a Release kill the process that the stream has started, or keep it from starting. An older agent ignores it.
+	Kill bool `json:"kill,omitempty"`
 }
 
 // Files is any request about files.
