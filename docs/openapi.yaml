@@ -1058,6 +1058,7 @@ components:
             properties:
               checkpoint: {$ref: "#/components/schemas/Count"}
               ids: {type: array, items: {$ref: "#/components/schemas/Name"}}
+              uids: {type: object, additionalProperties: {type: string}, description: "The Torpor-Uid of each fork, by its id."}
               name: {$ref: "#/components/schemas/Name"}
     Problem:
       description: An error of the runtime's own.

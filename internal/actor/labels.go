@@ -11,6 +11,8 @@ type Labelling struct {
 	Labels map[string]string `json:"labels,omitempty"`
 	// Expires, unless it is zero, is when the actor is deleted.
 	Expires time.Time `json:"expires,omitzero"`
+	// TTL is for a creation, and is not stored. Unless it is zero, Expires is counted again from the moment at which the actor is made.
+	TTL time.Duration `json:"-"`
 }
 
 // IsZero reports whether there is neither a label nor an expiry.

@@ -103,6 +103,9 @@ func (as Actors) register(ctx context.Context, id actor.ID, template string, l a
 			return actor.Record{}, false, err
 		}
 		rec = newRecord(id, t, decodeFloor(kv.One(resp, 3)))
+		if l.TTL != 0 {
+			l.Expires = time.Now().Add(l.TTL).UTC().Truncate(time.Millisecond)
+		}
 		ops, err := with(t, &rec)
 		if err == nil {
 			err = accounts.checkCeiling(ctx, rec, t)

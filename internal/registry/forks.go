@@ -272,3 +272,24 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 	}
 	return actor.ForkTargets{}, from, fk.r.AwaitCatalog(ctx, latest, false)
 }
+
+// UIDsOf returns the uids of the forks that a call has made. One that has been deleted since gets a uid that no actor has.
+func (fk Forks) UIDsOf(ctx context.Context, made actor.ForkTargets) (map[actor.ID]actor.UID, error) {
+	uids := map[actor.ID]actor.UID{}
+	var keys []string
+	for _, id := range made.Forks {
+		uids[id] = schema.NewTemplateUID()
+		keys = append(keys, schema.RecordKey(id))
+	}
+	rows, err := fk.r.readKeys(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	recs, err := kv.DecodeAll(rows, decodeRecord)
+	for _, rec := range recs {
+		if rec.Origin.Call == made.Mark() {
+			uids[rec.ID] = rec.UID
+		}
+	}
+	return uids, err
+}

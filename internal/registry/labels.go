@@ -140,6 +140,18 @@ func (ls Labels) CheckChange(ctx context.Context, rec actor.Record, change func(
 	return err
 }
 
+// CheckLastsUntil returns Conflict if an actor will be deleted as an E2B sandbox before an expiry, which is zero for never.
+func (ls Labels) CheckLastsUntil(ctx context.Context, rec actor.Record, expiry time.Time) error {
+	set, _, err := ls.r.readTimers(ctx, rec.UID)
+	for _, t := range set.Timers {
+		if t.Do == actor.DoDelete && t.Name != expiryTimer && (expiry.IsZero() || t.At.Before(expiry)) {
+			return actor.Errorf(actor.Conflict, "actor %q is an E2B sandbox, which its %s deletes at %s, and no expiry puts that off: "+
+				"change that through E2B's API, as with setTimeout", rec.ID, t.Name, t.At.UTC().Format(time.RFC3339))
+		}
+	}
+	return err
+}
+
 // planChange returns the labelling after a change, and the writes for it, given the stored labelling and timers.
 func (ls Labels) planChange(ctx context.Context, rec actor.Record, stored, storedTimers *mvccpb.KeyValue,
 	change func(*actor.Labelling)) (next actor.Labelling, ops []*pb.RequestOp, _ error) {

@@ -303,6 +303,7 @@ func (a *answer) begin(e peer.Event) error {
 	if e.Status != http.StatusSwitchingProtocols {
 		a.w.Header()["Content-Type"] = nil // Otherwise net/http would guess one.
 		maps.Copy(a.w.Header(), e.Header)
+		httpx.ForbidBuffering(a.w.Header())
 		a.w.WriteHeader(e.Status)
 		forgetAnnounced(a.w)
 		return nil

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -91,6 +92,13 @@ func (s *server) createForks(w http.ResponseWriter, r *http.Request, want actor.
 	s.Metrics.Requests.WithLabelValues(outcome(err, false)).Inc()
 	if err != nil {
 		return s.explainNotFound(r, err)
+	}
+	if len(want.Forks) > 0 {
+		reading, cancel := context.WithTimeout(r.Context(), defaultWait)
+		defer cancel()
+		if answer["uids"], err = s.Registry.Forks().UIDsOf(reading, want); err != nil {
+			return actor.Errorf(actor.Unconfirmed, "the forks are made, but could not be read (%v): it is safe to make the same call again", err)
+		}
 	}
 	peer.SetNumber(w.Header(), peer.HeaderRollbacks, forked.Rollbacks)
 	answer["checkpoint"] = forked.Checkpoint

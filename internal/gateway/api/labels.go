@@ -26,7 +26,9 @@ const never = "never"
 // longestLife keeps an expiry within what a time.Duration holds.
 const longestLife = 100 * 365 * 24 * time.Hour
 
-func (j labellingJSON) isZero() bool { return len(j.Labels) == 0 && j.TTL == nil && j.Expires == nil }
+func (j labellingJSON) isZero() bool { return len(j.Labels) == 0 && !j.setsExpiry() }
+
+func (j labellingJSON) setsExpiry() bool { return j.TTL != nil || j.Expires != nil }
 
 // change checks a request, and returns the function that applies it.
 func (j labellingJSON) change() (func(*actor.Labelling), error) {
@@ -39,7 +41,7 @@ func (j labellingJSON) change() (func(*actor.Labelling), error) {
 				l.Labels[key] = *value
 			}
 		}
-		if j.TTL != nil || j.Expires != nil {
+		if j.setsExpiry() {
 			l.Expires = expires.UTC().Truncate(time.Millisecond)
 		}
 	}, err
@@ -71,23 +73,38 @@ func (j labellingJSON) ofNewActor() (actor.Labelling, error) {
 	l := actor.Labelling{Labels: map[string]string{}}
 	change, err := j.change()
 	change(&l)
+	if j.TTL != nil {
+		l.TTL, _ = time.ParseDuration(*j.TTL) // It is zero for never, and change has checked any other.
+	}
 	return l, cmp.Or(err, actor.CheckLabels(l.Labels))
 }
 
 // checkHasLabelling refuses to take an actor that exists for the one that a request asks for, if it lacks that request's labels or expiry.
-// A ttl counts from the first attempt, so any expiry will do for that.
 func (s *server) checkHasLabelling(ctx context.Context, rec actor.Record, j labellingJSON, want actor.Labelling) error {
 	if j.isZero() {
 		return nil
 	}
 	all, err := s.Registry.Labels().Of(ctx, rec)
+	if err != nil {
+		return err
+	}
 	has := all[rec.ID]
-	sameExpiry := has.Expires.Equal(want.Expires) || j.Expires == nil && (j.TTL == nil || has.Expires.IsZero() == want.Expires.IsZero())
-	if err == nil && !(has.Has(want.Labels) && sameExpiry) {
+	sameExpiry := !j.setsExpiry() || has.Expires.Equal(want.Expires) || want.TTL != 0 && wasGivenTTL(rec, has.Expires, want.TTL)
+	if !has.Has(want.Labels) || !sameExpiry {
 		return actor.Errorf(actor.Conflict,
 			"actor %q exists, with other labels or another expiry: change them with PATCH /v1/actors/%[1]s", rec.ID)
 	}
-	return err
+	if !j.setsExpiry() {
+		return nil
+	}
+	return s.Registry.Labels().CheckLastsUntil(ctx, rec, has.Expires)
+}
+
+// wasGivenTTL reports whether an expiry is ttl after some moment of an actor's life, as after a creation or a PATCH with that ttl.
+func wasGivenTTL(rec actor.Record, expires time.Time, ttl time.Duration) bool {
+	given := expires.Add(-ttl).Unix()
+	// Born has whole seconds, and is from the clock of another router, which may be ahead of this one's.
+	return !expires.IsZero() && given >= rec.Born-1 && given <= max(rec.Born, time.Now().Unix())+1
 }
 
 // labelledAtOnce is how many actors with labels one call registers at a time. They share their waits for the catalog. It is a judgement.

@@ -118,7 +118,8 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		return actor.Errorf(actor.BadRequest, "the body sets nothing: send %s", shape)
 	}
 	relabel, _ := body.change()
-	if _, err := body.ofNewActor(); err != nil {
+	asked, err := body.ofNewActor()
+	if err != nil {
 		return err
 	}
 	if req.Limits, err = s.limitChange(r, body.limitsJSON); err != nil {
@@ -135,6 +136,9 @@ func (s *server) patchActor(w http.ResponseWriter, r *http.Request) error {
 		t, err := s.Registry.Templates().Of(r.Context(), rec)
 		req.UID = rec.UID
 		req.Limits.Template = t.Limits()
+		if err == nil && body.setsExpiry() {
+			err = s.Registry.Labels().CheckLastsUntil(r.Context(), rec, asked.Expires)
+		}
 		if err == nil && setsLimits && !body.isZero() { // A refusal of the labels must come before any limit changes.
 			err = s.Registry.Labels().CheckChange(r.Context(), rec, relabel)
 		}

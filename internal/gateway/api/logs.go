@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
@@ -59,6 +60,7 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	httpx.ForbidBuffering(w.Header())
 	w.Header().Set("Cache-Control", "no-store")
 	text = guestlog.LastLines(lines, text)
 	markWhole := beginStream(r)

@@ -15,6 +15,22 @@ import (
 // headerRevision has an actor.Revision. A client asks for one by sending one, which is actor.NoRevision at first.
 const headerRevision = "Torpor-Revision"
 
+// headerFirstRevision is in the repeat of a deletion. It has what getRevision gave just before the first attempt.
+const headerFirstRevision = "Torpor-First-Revision"
+
+// checkRepeat keeps the repeat of a deletion from deleting what has been created since its first attempt.
+func (s *server) checkRepeat(r *http.Request, check func(registry.Repeat) error) error {
+	text := r.Header.Get(headerFirstRevision)
+	if text == "" {
+		return nil
+	}
+	began, ok := actor.ParseRevision(text)
+	if !ok || text == actor.NoRevision {
+		return actor.Errorf(actor.BadRequest, "%s must be as GET /v1/revision gave it, not %.80q", headerFirstRevision, text)
+	}
+	return check(s.Revisions.RepeatSince(began))
+}
+
 // withRevision returns the writer for a request's answer. It adds the present revision, if the request has one.
 func (s *server) withRevision(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, error) {
 	text := r.Header.Get(headerRevision)

@@ -6,6 +6,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 // secretsOwner returns whose secrets a call is about: its token's, or for an admin those that the parameter owner names.
@@ -92,6 +93,9 @@ func (s *server) deleteSecret(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	name := r.PathValue("name")
+	if err := s.checkRepeat(r, func(p registry.Repeat) error { return p.CheckSecret(r.Context(), owner, name) }); err != nil {
+		return err
+	}
 	if err := s.Vault.Delete(r.Context(), owner, name); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/auth/vault"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/gateway/listener"
+	"github.com/torpor-dev/torpor/internal/registry"
 	"github.com/torpor-dev/torpor/internal/template/base"
 )
 
@@ -160,6 +161,9 @@ func (s *server) deleteTemplate(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err := s.mayDeleteTemplate(r, name); err != nil {
 		return s.Registry.AwaitOutcome(r.Context(), err)
+	}
+	if err := s.checkRepeat(r, func(p registry.Repeat) error { return p.CheckTemplate(r.Context(), name) }); err != nil {
+		return err
 	}
 	return httpx.NoContent(w, s.Registry.Templates().Delete(r.Context(), name))
 }

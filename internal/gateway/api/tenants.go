@@ -140,6 +140,9 @@ func (s *server) deleteTenant(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return s.Registry.AwaitOutcome(r.Context(), err)
 	}
+	if err := s.checkRepeat(r, func(p registry.Repeat) error { return p.CheckTenant(r.Context(), a.Name) }); err != nil {
+		return err
+	}
 	if err := s.Registry.Tenants().Delete(r.Context(), a.Name); err != nil {
 		return err
 	}

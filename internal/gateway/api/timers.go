@@ -7,6 +7,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
+	"github.com/torpor-dev/torpor/internal/registry"
 )
 
 func (s *server) listTimers(w http.ResponseWriter, r *http.Request) error {
@@ -37,7 +38,10 @@ func (s *server) deleteTimer(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	names := []string{r.PathValue("name")}
-	err = s.Registry.HolderTimers().DropGuestTimers(r.Context(), rec, names)
+	name := r.PathValue("name")
+	if err := s.checkRepeat(r, func(p registry.Repeat) error { return p.CheckTimer(r.Context(), rec, name) }); err != nil {
+		return err
+	}
+	err = s.Registry.HolderTimers().DropGuestTimers(r.Context(), rec, []string{name})
 	return httpx.NoContent(w, s.Registry.AwaitOutcome(r.Context(), err))
 }

@@ -95,5 +95,8 @@ func (s *server) deleteWebhook(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkRepeat(r, func(p registry.Repeat) error { return p.CheckHook(r.Context(), a) }); err != nil {
+		return err
+	}
 	return httpx.NoContent(w, s.Registry.Events().DeleteHook(r.Context(), a.Name))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/agent/protocol"
+	"github.com/torpor-dev/torpor/internal/gateway/httpx"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 )
 
@@ -76,6 +77,7 @@ func (f *clientResponse) pass(e peer.Event) error {
 			e.Header = f.filter.Apply(e.Status, e.Header)
 		}
 		maps.Copy(f.w.Header(), e.Header)
+		httpx.ForbidBuffering(f.w.Header())
 		f.w.WriteHeader(e.Status)
 	}
 	if len(e.Body) > 0 {
