@@ -160,6 +160,8 @@ const (
 
 	headerSeries    = "Torpor-Series"
 	headerEndSeries = "Torpor-End-Series"
+
+	headerFirstRevision = "Torpor-First-Revision"
 )
 
 // Code returns the code of the first *Error in err's chain, or "".

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"maps"
 	"math"
 	"net/http"
@@ -48,7 +50,23 @@ func ttlText(ttl time.Duration) string {
 
 // CreateActorWith is CreateActor for an actor that has limits, labels or an expiry.
 func (c *Client) CreateActorWith(ctx context.Context, id, template string, o ActorOptions) error {
-	return c.sendJSON(ctx, http.MethodPut, actorPath(id), creation{Template: template, TTL: ttlText(o.TTL), ActorOptions: o}, nil)
+	_, _, err := c.EnsureActor(ctx, id, template, o)
+	return err
+}
+
+// EnsureActor is CreateActorWith, and also reports whether the actor is new. If it is not, its TTL has been running, so see its Expires.
+// An actor that an attempt with a lost answer has made does not count as new.
+func (c *Client) EnsureActor(ctx context.Context, id, template string, o ActorOptions) (a Actor, isNew bool, _ error) {
+	body, err := json.Marshal(creation{Template: template, TTL: ttlText(o.TTL), ActorOptions: o})
+	if err != nil {
+		return a, false, err
+	}
+	resp, err := c.callAPI(ctx, http.MethodPut, actorPath(id), bytes.NewReader(body), &a)
+	if err != nil {
+		return a, false, err
+	}
+	a.UID = resp.Header.Get(headerUID)
+	return a, resp.Status == http.StatusCreated, nil
 }
 
 // CreateActorsWith is CreateActors for actors that have labels or an expiry. They can have no limits of their own.

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,6 +78,19 @@ func classify(method, path string, header http.Header) (repeatable, toGuest bool
 	return len(parts) == 5 && slices.Contains([]string{"pause", "resume", "prefetch", "fork", "snapshot", "export"}, parts[4]), false
 }
 
+// deletesByName matches the paths whose DELETE could hit something that was made after the call began.
+var deletesByName = regexp.MustCompile(`^/v1/(actors/|templates/|secrets/|tenants/|webhook)`)
+
+// firstRevision returns the revision that keeps the repeat of a deletion from what has been created since. It is empty for other calls.
+func (c *Client) firstRevision(ctx context.Context, method, path string, toGuest bool) (string, error) {
+	if method != http.MethodDelete || toGuest || !deletesByName.MatchString(path) || strings.Contains(path, "?uid=") {
+		return "", nil
+	}
+	var answer struct{ Revision string }
+	_, err := c.callAPI(ctx, http.MethodGet, "/v1/revision", nil, &answer)
+	return answer.Revision, err
+}
+
 // saysNothingOfEarlierAttempts lists the refusals that show only that this attempt did nothing.
 var saysNothingOfEarlierAttempts = []string{Unauthenticated, Forbidden, NotFound, StateLost, OverQuota}
 
@@ -105,6 +119,10 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 		header.Set(headerSeries, c.routers.series.Load().(string))
 	}
 
+	firstRevision, err := c.firstRevision(ctx, method, path, toGuest)
+	if err != nil {
+		return nil, err
+	}
 	seen := c.routers.seen
 	seen.expectRollbacks(path, header)
 	if toGuest && (!canResend || seen.hasNoRevision() && isLarge(body)) {
@@ -137,6 +155,9 @@ func (c *Client) retry(ctx context.Context, method, path string, header http.Hea
 			return nil, giveUp(err)
 		}
 		header.Set(headerRevision, revision)
+		if inDoubt && firstRevision != "" {
+			header.Set(headerFirstRevision, firstRevision)
+		}
 		router := c.routers.current.Load()
 		resp, sent, err := c.sendOnce(ctx, router, method, path, header, copyBody(), whole)
 		wasSent = wasSent || sent

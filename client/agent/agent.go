@@ -136,6 +136,9 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 			case client.RolledBack, client.StateLost:
 				return nil, ErrRolledBack
 			case "port_closed":
+				if reached {
+					return nil, mayHaveRun(ErrNoAgent)
+				}
 				return nil, ErrNoAgent
 			case client.NotDelivered, client.Overloaded, client.Unconfirmed:
 			// Try again. The request's id keeps it from running twice.
@@ -148,10 +151,17 @@ func (c *Client) send(ctx context.Context, req request) (*http.Response, error) 
 				return nil, err
 			}
 		}
-		if code := client.Code(err); code != client.NotDelivered && code != client.Overloaded {
+		failure, ok := errors.AsType[*net.OpError](err)
+		code := client.Code(err)
+		switch {
+		case code == client.NotDelivered || code == client.Overloaded:
+		case code != "" || !ok || failure.Op != "dial":
 			doubt = err
-			failure, ok := errors.AsType[*net.OpError](err)
-			reached = reached || code != "" || !ok || failure.Op != "dial"
+			reached = true
+		case reached: // A failure to connect says nothing of the earlier attempts.
+			doubt = mayHaveRun(err)
+		default:
+			doubt = err
 		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.NeedsReboot || refusal.PutBack) || !time.Now().Before(deadline) {
 			return nil, cmp.Or(doubt, err)
@@ -239,6 +249,9 @@ func (c *Client) callRepeatable(ctx context.Context, req request, out any) error
 	const maxTries = 10
 	for tries := 1; ; tries++ {
 		err := c.callOnce(ctx, req, out)
+		if tries > 1 {
+			err = afterBeginning(ctx, err)
+		}
 		if !errors.Is(err, errAnswerLost) || tries == maxTries || ctx.Err() != nil {
 			return err
 		}

@@ -2,12 +2,15 @@ package agent
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
 	"github.com/torpor-dev/torpor/client"
+	"github.com/torpor-dev/torpor/internal/agent/protocol"
 )
 
 // refusals answers its first request with the code first, and every other with not_delivered.
@@ -60,5 +63,38 @@ func TestALaterRefusalDoesNotDenyACommandThatMayHaveRun(t *testing.T) {
 		if _, err := c.Start(t.Context(), Command{}); client.Code(err) != client.Unconfirmed {
 			t.Errorf("after %q, the call ended with: %v", codes, err)
 		}
+	}
+}
+
+// vanishing is a router that answers once, and then takes no connection. If answer is empty, that first connection breaks.
+type vanishing struct {
+	answer  string
+	hasGone bool
+}
+
+func (v *vanishing) RoundTrip(*http.Request) (*http.Response, error) {
+	if v.hasGone {
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	}
+	v.hasGone = true
+	if v.answer == "" {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(v.answer))}, nil
+}
+
+func TestARouterThatHasGoneDoesNotDenyACommandThatMayHaveRun(t *testing.T) {
+	for _, answer := range []string{"", string(protocol.AppendFrame(nil, 0, []byte(`{"seq":1,"event":{"start":{"pid":7}}}`)))} {
+		synctest.Test(t, func(t *testing.T) {
+			api := client.New("http://router.test", "token")
+			api.HTTP = &http.Client{Transport: &vanishing{answer: answer}}
+			p, err := New(api, "a").BoundTo(client.Actor{UID: "uid"}).Start(t.Context(), Command{})
+			if err == nil {
+				_, err = p.Wait(io.Discard, io.Discard)
+			}
+			if client.Code(err) != client.Unconfirmed {
+				t.Errorf("after the answer %q, the command ended with: %v", answer, err)
+			}
+		})
 	}
 }

@@ -54,7 +54,7 @@ func (c *Client) Move(ctx context.Context, from, to string) error {
 	}
 	// The answer has begun with a success. A repeat of its id only tells whether a crash has undone the move.
 	if err := c.callOnce(ctx, req, nil); !errors.Is(err, errAnswerLost) {
-		return afterBeginning(err)
+		return afterBeginning(ctx, err)
 	}
 	return nil
 }

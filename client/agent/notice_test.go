@@ -17,7 +17,7 @@ import (
 func TestACallThatReturnsNoErrorLeavesARollbackToBeTold(t *testing.T) {
 	for name, call := range map[string]func(*Process){
 		"Detach":                (*Process).Detach,
-		"the kill after a Run":  (*Process).abandon,
+		"the kill after a Run":  (*Process).Abandon,
 		"the end of a transfer": func(p *Process) { p.stream.c.releaseName(t.Context(), "name") },
 	} {
 		var rollbacks atomic.Uint64

@@ -174,6 +174,9 @@ func (p *Process) Write(data []byte) (n int, err error) {
 		if hasCode(err, protocol.NotFound) || hasCode(err, protocol.FailedPrecondition) {
 			return n, io.ErrClosedPipe
 		}
+		if err != nil && n > 0 {
+			err = afterBeginning(p.ctx, err)
+		}
 		if err != nil {
 			return n, err
 		}
@@ -197,6 +200,8 @@ func (p *Process) sendInput(part []byte) error {
 			req.path = pathOfRepeat
 		case hasCode(err, protocol.ResourceExhausted): // Nothing has failed, so this wait does not count towards the limit.
 			b.waited = min(b.waited, retryLimit/10)
+		case req.path == pathOfRepeat:
+			return afterBeginning(p.ctx, err)
 		default:
 			return err
 		}
@@ -294,13 +299,13 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 			}
 			// After an error the input stays open. If it were closed, the command would take a part of it for the whole.
 			if err != nil {
-				cancel(afterBeginning(err))
+				cancel(afterBeginning(ctx, err))
 			}
 		}()
 	}
 	end, err := p.Wait(stdout, stderr)
 	if err != nil && !errors.Is(err, ErrRolledBack) {
-		p.abandon()
+		p.Abandon()
 	}
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
@@ -308,12 +313,20 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 	return end, err
 }
 
-// abandon kills a process that nobody will wait for. It waits only briefly, and the kill goes on if it is held up, as by a pause.
-func (p *Process) abandon() {
-	ctx, cancel := context.WithTimeout(client.Unheeded(context.WithoutCancel(p.ctx)), retryLimit)
+// Abandon kills a process that nobody will wait for, even if its context has ended.
+func (p *Process) Abandon() { p.AbandonWith(syscall.SIGKILL) }
+
+// AbandonWith is Abandon with another signal.
+func (p *Process) AbandonWith(sig syscall.Signal) {
+	killInBackground(p.ctx, func(ctx context.Context) error { return (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(sig) })
+}
+
+// killInBackground waits only briefly for a kill, which goes on if it is held up, as by a pause. Nobody sees its error.
+func killInBackground(ctx context.Context, kill func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(client.Unheeded(context.WithoutCancel(ctx)), retryLimit)
 	go func() {
 		defer cancel()
-		_ = (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(syscall.SIGKILL)
+		_ = kill(ctx)
 	}()
 	select {
 	case <-ctx.Done():

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,10 @@ func (c *Client) open(ctx context.Context, path string, message any, timeout tim
 	}
 	if err != nil {
 		s.stop()
+		if ctx.Err() != nil && path == startPath { // The command may have started, and nobody would know its pid.
+			kill := jsonRequest("agent.Stream/Release", protocol.Resume{Stream: s.name, Kill: true})
+			killInBackground(ctx, func(ctx context.Context) error { return c.callOnce(ctx, kill, nil) })
+		}
 		return nil, first, err
 	}
 	go s.keepWhileBehind()
@@ -111,19 +116,24 @@ func (s *stream) closeBody() {
 
 func (s *stream) resume() error {
 	s.resumed = true
-	return afterBeginning(s.sendAndSwitch(streamRequest("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after.Load()})))
+	err := s.sendAndSwitch(streamRequest("agent.Stream/Resume", protocol.Resume{Stream: s.name, After: s.after.Load()}))
+	return afterBeginning(s.ctx, err)
 }
 
 // afterBeginning returns the error of a call that has begun, given that of one of its later requests.
-// Such a request's refusal must not be taken for the whole call's.
-func afterBeginning(err error) error {
-	refusal, ok := errors.AsType[*client.Error](err)
-	if !ok || refusal.PutBack || refusal.Code == client.NotFound || refusal.Code == client.Unconfirmed {
+// That such a request was refused, or reached no router, must not be taken to mean that the whole call did nothing.
+func afterBeginning(ctx context.Context, err error) error {
+	var unknown client.Error
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		if refusal.PutBack || refusal.Code == client.NotFound || refusal.Code == client.Unconfirmed {
+			return err
+		}
+		unknown = *refusal
+	} else if _, isOfLink := errors.AsType[*url.Error](err); !isOfLink || ctx.Err() != nil {
 		return err
 	}
-	unknown := *refusal
 	unknown.Status, unknown.Code = http.StatusGatewayTimeout, client.Unconfirmed
-	unknown.Detail = "the command has begun, and may still be running, but could not be followed: " + refusal.Error()
+	unknown.Detail = "the work has begun, and may still be going on, but could not be followed: " + err.Error()
 	return &unknown
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,8 +49,16 @@ func actorCreateCommand() *cobra.Command {
 		if cmd.Flags().Changed("count") {
 			return createActors(cmd, c, args[0], int(*count), *template, options)
 		}
-		err = c.CreateActorWith(cmd.Context(), args[0], *template, options)
-		return says(map[string]string{"id": args[0], "template": *template}, "Created actor %s from %s", args[0], *template), err
+		a, isNew, err := c.EnsureActor(cmd.Context(), args[0], *template, options)
+		value := map[string]string{"id": args[0], "template": *template}
+		switch {
+		case isNew:
+			return says(value, "Created actor %s from %s", args[0], *template), err
+		case a.Expires.IsZero():
+			return says(value, "Actor %s exists already, from %s", args[0], *template), err
+		}
+		value["expires"] = a.Expires.Format(time.RFC3339Nano)
+		return says(value, "Actor %s exists already, from %s, and will be deleted at %s", args[0], *template, localTime(a.Expires)), err
 	})
 }
 

@@ -32,13 +32,8 @@ It carries on if the actor is paused or moved. Ctrl-C is passed on, and a second
 What a detached command prints is kept for "torpor actor output". So is what a job prints after its command has ended.
 The exit status is the command's; or 127 if there is no such command, and 125 if Torpor failed or the actor was rolled back.`,
 		Example: "  torpor actor exec work -- git status\n  torpor actor exec work --detach -- python3 -m http.server 3000",
-		Args: func(cmd *cobra.Command, args []string) error {
-			if len(args) < 2 || cmd.ArgsLenAtDash() > 1 {
-				return usageError("give one actor, and a command after --\nUsage: %s", cmd.UseLine())
-			}
-			return nil
-		},
 	}
+	takesActorAndWords(cmd, 1, "a command")
 	tty := cmd.Flags().BoolP("tty", "t", false, "give it a terminal")
 	detach := cmd.Flags().BoolP("detach", "d", false, "print its pid, and leave it in the background. The actor stays awake until it ends")
 	// --durable keeps a crash from undoing the command's work. It is off because the exit status then waits for a checkpoint.
@@ -50,9 +45,9 @@ The exit status is the command's; or 127 if there is no such command, and 125 if
 	keepAwake := cmd.Flags().Duration("keep-awake", 0,
 		"keep the actor awake for this long, whether or not the command ends. With 0, a detached one sleeps with it")
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
-	return withCommand(cmd, func(a *agent.Client, run agent.Command, args []string) (result, error) {
-		run.Cmd = args[0]
-		run.Args = args[1:]
+	return withCommand(cmd, func(a *agent.Client, run agent.Command) (result, error) {
+		run.Cmd = cmd.Flags().Arg(0)
+		run.Args = cmd.Flags().Args()[1:]
 		run.Timeout = *timeout
 		run.WaitOutput = *waitOutput
 		run.KeepAwake = *keepAwake
@@ -91,7 +86,7 @@ func actorShellCommand() *cobra.Command {
 		Short: "Open a shell in an actor that has the agent. It carries on across a pause or a move",
 		Args:  takes(1),
 	}
-	return withCommand(cmd, func(a *agent.Client, run agent.Command, _ []string) (result, error) {
+	return withCommand(cmd, func(a *agent.Client, run agent.Command) (result, error) {
 		run.Cmd = "sh"
 		run.Args = []string{"-c", loginShell}
 		end, err := runAttached(cmd, a, run, console.IsTerminal(os.Stdin), os.Stdout, os.Stderr)
@@ -99,8 +94,8 @@ func actorShellCommand() *cobra.Command {
 	})
 }
 
-// withCommand adds the flags that exec and shell share. run gets the arguments after the actor's id.
-func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []string) (result, error)) *cobra.Command {
+// withCommand adds the flags that exec and shell share.
+func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command) (result, error)) *cobra.Command {
 	user := agentFlags(cmd)
 	workdir := cmd.Flags().StringP("workdir", "w", "", "`folder` to start in (default: the template's, or the user's home)")
 	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable, as `KEY=VALUE`; may be repeated")
@@ -117,7 +112,7 @@ func withCommand(cmd *cobra.Command, run func(*agent.Client, agent.Command, []st
 		if err != nil {
 			return result{}, err
 		}
-		return run(a, agent.Command{Config: config}, args[1:])
+		return run(a, agent.Command{Config: config})
 	})
 }
 
@@ -152,15 +147,21 @@ func saveIfAsked(cmd *cobra.Command, a *agent.Client) error {
 func runAndPrintJSON(cmd *cobra.Command, a *agent.Client, run agent.Command, tty bool) error {
 	var stdout, stderr bytes.Buffer
 	end, err := runAttached(cmd, a, run, tty, &stdout, &stderr)
-	if err == nil {
-		out := map[string]any{"exit_code": end.ExitCode, "signal": end.Signal, "rollbacks": a.ExpectedRollbacks()}
-		out["pid"] = end.Process.PID
-		out["output_open"] = end.OutputOpen
-		putBytes(out, "stdout", stdout.Bytes())
-		putBytes(out, "stderr", stderr.Bytes())
-		err = printJSON(cmd, out)
+	if end.Process == nil {
+		return exitErrorFor(a, end, err)
 	}
-	return exitErrorFor(a, end, err)
+	out := map[string]any{"pid": end.Process.PID, "rollbacks": a.ExpectedRollbacks()}
+	if err == nil {
+		out["exit_code"] = end.ExitCode
+		out["signal"] = end.Signal
+		out["output_open"] = end.OutputOpen
+	}
+	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == protocol.DeadlineExceeded {
+		out["timed_out"] = true
+	}
+	putBytes(out, "stdout", stdout.Bytes())
+	putBytes(out, "stderr", stderr.Bytes())
+	return exitErrorFor(a, end, cmp.Or(err, printJSON(cmd, out)))
 }
 
 // exitErrorFor turns the end of a command into this program's exit status. As in a shell, a signal gives 128 plus its number.

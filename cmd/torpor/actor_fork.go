@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,9 @@ func actorForkCommand() *cobra.Command {
 	}
 	readLimits := limitFlags(cmd)
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
+		if cmd.Flags().Changed("privileged") && (slices.Contains(args[1:], "false") || slices.Contains(args[1:], "true")) {
+			return result{}, usageError("true or false would be the id of a fork: write --privileged=false, or --privileged alone")
+		}
 		progress(cmd).Say("Saving %s, to fork it", args[0])
 		limits, _ := readLimits()
 		f, err := c.ForkWithLimits(cmd.Context(), args[0], limits, args[1:]...)

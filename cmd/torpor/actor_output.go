@@ -2,15 +2,19 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/client/agent"
+	"github.com/torpor-dev/torpor/internal/admin/console"
 )
 
 func init() { register("actor", actorOutputCommand) }
@@ -39,9 +43,15 @@ The last 2 MiB or more of it are kept. With --json, exit_code is there once the 
 		if err != nil {
 			return result{}, err
 		}
-		p, err := a.Output(cmd.Context(), agent.Selector{PID: pid}, *follow)
+		// A stream that is not released would hold its command up, so no signal may just end this program.
+		ctx, stop := signal.NotifyContext(cmd.Context(), console.ReaderHasGone()...)
+		defer stop()
+		p, err := a.Output(ctx, agent.Selector{PID: pid}, *follow)
 		if err == nil {
 			err = printOutput(cmd, p)
+		}
+		if errors.Is(err, syscall.EPIPE) {
+			return result{}, exitError{status: 128 + int(syscall.SIGPIPE)}
 		}
 		return result{}, explainRollback(a, err)
 	})
@@ -65,6 +75,9 @@ func printOutput(cmd *cobra.Command, p *agent.Process) error {
 	if !runs {
 		out["exit_code"] = end.ExitCode
 		out["signal"] = end.Signal
+	}
+	if end.TimedOut {
+		out["timed_out"] = true
 	}
 	putBytes(out, "stdout", stdout.Bytes())
 	putBytes(out, "stderr", stderr.Bytes())

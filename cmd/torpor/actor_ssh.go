@@ -53,12 +53,8 @@ func sshOptions() ([]string, error) {
 func actorSSHCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "ssh ID [-- SSH_ARGUMENTS...]", Short: "Run ssh to an actor that has the agent. It needs no server or key"}
 	cmd.Example = "  torpor actor ssh work\n  torpor actor ssh work -u root -- -L 5432:localhost:5432"
-	cmd.Args = func(_ *cobra.Command, args []string) error {
-		if len(args) == 0 || cmd.ArgsLenAtDash() > 1 {
-			return usageError("give one actor, and any arguments for ssh after --\nUsage: %s", cmd.UseLine())
-		}
-		return actor.CheckName("actor id", args[0])
-	}
+	takesActorAndWords(cmd, 0, "any arguments for ssh")
+	cmd.Args = cobra.MatchAll(cmd.Args, func(_ *cobra.Command, args []string) error { return actor.CheckName("actor id", args[0]) })
 	user := cmd.Flags().StringP("user", "u", sshbridge.DefaultUser, "the guest's user to act as, in place of ssh's -l")
 	return withClient(cmd, func(c *client.Client, args []string) (result, error) {
 		options, err := sshOptions()
@@ -69,7 +65,7 @@ func actorSSHCommand() *cobra.Command {
 		for _, option := range options {
 			argv = append(argv, "-o", option)
 		}
-		ssh := exec.Command("ssh", slices.Concat(argv, []string{args[0] + sshSuffix}, args[1:])...)
+		ssh := exec.Command("ssh", slices.Concat(argv, []string{args[0] + sshSuffix}, cmd.Flags().Args())...)
 		ssh.Env = append(os.Environ(), "TORPOR_URL="+c.URL, "TORPOR_TOKEN="+c.Token)
 		ssh.Stdin = os.Stdin
 		ssh.Stdout, ssh.Stderr = os.Stdout, os.Stderr
@@ -114,12 +110,8 @@ func actorSSHProxyCommand() *cobra.Command {
 		}
 		progress(cmd).Hide()
 		// ssh sends SIGHUP as it leaves, and the commands that still run must be told of that.
-		// Under nohup it must stay ignored, and the end of the input tells instead.
-		signals := []os.Signal{syscall.SIGPIPE}
-		if !signal.Ignored(syscall.SIGHUP) {
-			signals = append(signals, syscall.SIGHUP)
-		}
-		ctx, stop := signal.NotifyContext(cmd.Context(), signals...)
+		// Under nohup the end of the input tells instead.
+		ctx, stop := signal.NotifyContext(cmd.Context(), console.ReaderHasGone()...)
 		defer stop()
 		return result{}, sshbridge.Serve(ctx, os.Stdin, os.Stdout, a, loginShell)
 	})

@@ -87,13 +87,7 @@ func retryingClient(cmd *cobra.Command, giveUp context.CancelCauseFunc) (*client
 		return nil, err
 	}
 	c := withRetries(cmd, plain, func(err error) { progress(cmd).Say("Still trying: %v", err) })
-
-	// A router that refuses connections does not count as silent: it may be stopping, and still answer the requests that it has.
-	others := otherRouters(plain.URL)
-	probe := plain.Retrying(others...)
-	probe.KeepTrying = oneRound(others)
-	limit, _ := cmd.Flags().GetDuration("wait")
-	go watchForSilence(cmd.Context(), probe, max(limit, 10*time.Second), giveUp)
+	go watchForSilence(cmd.Context(), cmd, plain, giveUp)
 	return c, nil
 }
 
@@ -121,9 +115,15 @@ func withRetries(cmd *cobra.Command, plain *client.Client, onFailure func(error)
 	return c
 }
 
-// watchForSilence calls giveUp if a health check gets no answer within limit. A guest may take an hour
+// watchForSilence calls giveUp if a health check gets no answer within --wait. A guest may take an hour
 // to answer a request, so only a separate check can tell that the router is frozen.
-func watchForSilence(ctx context.Context, probe *client.Client, limit time.Duration, giveUp context.CancelCauseFunc) {
+func watchForSilence(ctx context.Context, cmd *cobra.Command, plain *client.Client, giveUp context.CancelCauseFunc) {
+	// A router that refuses connections does not count as silent: it may be stopping, and still answer the requests that it has.
+	others := otherRouters(plain.URL)
+	probe := plain.Retrying(others...)
+	probe.KeepTrying = oneRound(others)
+	limit, _ := cmd.Flags().GetDuration("wait")
+	limit = max(limit, 10*time.Second)
 	for wait.Sleep(ctx, 2*time.Second) == nil {
 		asking, cancel := context.WithTimeout(ctx, limit)
 		if probe.Healthy(asking) != nil && asking.Err() != nil {

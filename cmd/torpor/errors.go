@@ -156,6 +156,20 @@ func describeInPart(a client.Actor, lost client.SeqRange) string {
 	return fmt.Sprintf(", some only in part: see `torpor actor show %s` before you send them again", a.ID)
 }
 
+// servers lists the commands for which SIGINT is the usual way to stop. Their status says how that went.
+var servers = []string{"up", "node", "router", "front", "cells", "store", "registry"}
+
+// runsCommand reports whether a command passes on the status of one that it runs in an actor.
+func runsCommand(cmd *cobra.Command) bool { return cmd.Name() == "exec" || cmd.Name() == "shell" }
+
+// failsByInterrupt reports whether the failure of a command that has had SIGINT is to be put down to that.
+func failsByInterrupt(cmd *cobra.Command, err error) bool {
+	if exit, ok := errors.AsType[exitError](err); ok && exit.err == nil && runsCommand(cmd) {
+		return exit.status == statusStopped // With any other status, the command in the actor has handled the signal.
+	}
+	return cmd.Parent() != cmd.Root() || !slices.Contains(servers, cmd.Name())
+}
+
 // report prints an error, as one line of JSON if args ask for that, and returns the exit status.
 func report(w io.Writer, cmd *cobra.Command, args []string, err error) int {
 	exit := exitError{statusFailed, err}
@@ -164,8 +178,7 @@ func report(w io.Writer, cmd *cobra.Command, args []string, err error) int {
 		return exit.status
 	}
 	status := exit.status
-	runsCommand := cmd.Name() == "exec" || cmd.Name() == "shell"
-	if runsCommand && status != statusNotFound {
+	if runsCommand(cmd) && status != statusNotFound {
 		status = statusOurFault // Any other status could be mistaken for the command's own.
 	}
 	if dash := slices.Index(args, "--"); dash >= 0 {

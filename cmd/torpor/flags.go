@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -31,7 +32,13 @@ func (s *size) String() string {
 	return fmt.Sprint(n, units[0])
 }
 
+// inThousands matches a size whose commas can only part thousands.
+var inThousands = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d*)?[^\d,]*$`)
+
 func (s *size) Set(text string) error {
+	if strings.Contains(text, ",") && !inThousands.MatchString(text) { // The parser drops every comma.
+		return errors.New("write a fraction with a point, such as 1.5GiB")
+	}
 	n, err := humanize.ParseBytes(text)
 	if err != nil || n == 0 || n > math.MaxInt64 {
 		return errors.New("write a size above zero, such as 512MiB or 8GiB")

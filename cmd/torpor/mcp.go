@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -30,7 +32,11 @@ It can do whatever TORPOR_TOKEN allows, so give it a token for one tenant or pre
 		}
 		limit, _ := cmd.Flags().GetDuration("wait")
 		api := withRetries(cmd, plain, func(error) {})
-		return mcpserver.New(api, release, limit).Run(cmd.Context(), &mcp.StdioTransport{})
+		watch := func(ctx context.Context, giveUp func(error)) {
+			defer context.AfterFunc(cmd.Context(), func() { giveUp(errors.New("the server is stopping")) })()
+			watchForSilence(ctx, cmd, plain, giveUp)
+		}
+		return mcpserver.New(api, release, limit, watch).Run(cmd.Context(), &mcp.StdioTransport{})
 	}
 	return cmd
 }

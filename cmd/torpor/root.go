@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // commands holds the constructors of each noun's subcommands. The nouns themselves are under "".
@@ -56,6 +57,33 @@ func group(name, short string) func() *cobra.Command {
 }
 
 func showHelp(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+
+// takesActorAndWords sets up a command whose arguments are an actor's id, and then at least so many words for another program.
+// Its own flags end at the first of those, with or without "--". The words are then in cmd.Flags().Args().
+func takesActorAndWords(cmd *cobra.Command, least int, what string) {
+	flags := cmd.Flags()
+	flags.SetInterspersed(false)
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		wrong := usageError("give one actor, and %s after --\nUsage: %s", what, cmd.UseLine())
+		if len(args) == 0 {
+			return wrong
+		}
+		rest := args[1:]
+		if flags.ArgsLenAtDash() == 0 || len(rest) == 0 {
+			rest = append([]string{"--"}, rest...)
+		}
+		if err := flags.Parse(rest); err != nil {
+			return cmd.FlagErrorFunc()(cmd, err)
+		}
+		if wantsHelp, _ := flags.GetBool("help"); wantsHelp {
+			return pflag.ErrHelp
+		}
+		if flags.NArg() < least || flags.ArgsLenAtDash() < 0 && slices.Contains(flags.Args(), "--") {
+			return wrong
+		}
+		return nil
+	}
+}
 
 // takes accepts the given numbers of arguments, and otherwise shows how the command is used.
 func takes(counts ...int) cobra.PositionalArgs {

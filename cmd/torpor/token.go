@@ -37,6 +37,9 @@ func tokenCreateCommand() *cobra.Command {
 		if scope == (client.Scope{}) {
 			return result{}, usageError("say what the token is for: --actor ID, --prefix TEXT, --tenant NAME, --read or --admin")
 		}
+		if cmd.Flags().Changed("ttl") && *ttl <= 0 {
+			return result{}, usageError("--ttl must be above zero")
+		}
 		t, err := c.CreateToken(cmd.Context(), scope, *ttl, *note)
 		return result{t, func(w io.Writer) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "To end it: torpor token revoke %s\n", t.ID)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/creack/pty"
 	"golang.org/x/sys/unix"
@@ -53,6 +54,7 @@ func TestExec(t *testing.T) {
 	b.move()
 	rig.Check(t, cmd.Process.Signal(syscall.SIGINT))
 	out.await(t, "caught")
+	time.Sleep(100 * time.Millisecond) // Within 50 ms, the same signal counts as the first one.
 	rig.Check(t, cmd.Process.Signal(syscall.SIGINT))
 	_ = cmd.Wait()
 	rig.Equal(t, "the status", cmd.ProcessState.ExitCode(), 137)

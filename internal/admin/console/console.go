@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/signal"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/torpor-dev/torpor/client/agent"
+	"github.com/torpor-dev/torpor/internal/support/stopsignal"
 )
 
 // DefaultSize is the size of the command's terminal if this process has no terminal.
@@ -27,14 +29,22 @@ type Outcome struct {
 	Process *agent.Process
 }
 
+// ReaderHasGone returns the signals which say that nobody reads this process's output any more.
+func ReaderHasGone() []os.Signal {
+	if signal.Ignored(syscall.SIGHUP) { // Under nohup, SIGHUP must stay ignored.
+		return []os.Signal{syscall.SIGPIPE}
+	}
+	return []os.Signal{syscall.SIGPIPE, syscall.SIGHUP}
+}
+
+// errInput marks a failure to read this process's input.
+var errInput = errors.New("read the input")
+
 // Run runs a command in an actor with this process's input, and returns how it ended. ctx covers only its start: from then on,
 // signals go to the command. If nobody reads the output any more, the error is syscall.EPIPE.
 func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdout, stderr io.Writer) (Outcome, error) {
 	signals := make(chan os.Signal, 8)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGPIPE)
-	if !signal.Ignored(syscall.SIGHUP) { // Under nohup, SIGHUP must stay ignored.
-		signal.Notify(signals, syscall.SIGHUP)
-	}
+	signal.Notify(signals, append(ReaderHasGone(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT)...)
 	defer signal.Stop(signals)
 	running, giveUp := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer giveUp(nil)
@@ -64,13 +74,22 @@ func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdo
 		}
 	}()
 	go forwardSize(running, resized, p)
-	go forwardSignals(running, signals, p, tty, giveUp)
+	var passedOn atomic.Int64
+	go forwardSignals(running, signals, p, tty, &passedOn, giveUp)
 
 	status, err := p.Wait(stdout, stderr)
-	if errors.Is(err, syscall.EPIPE) {
+	_, cannotWrite := errors.AsType[*fs.PathError](err)
+	err = causeIfEnded(running, err)
+	switch {
+	case errors.Is(err, syscall.EPIPE):
 		_ = p.Signal(syscall.SIGPIPE) // This fails if the command has already ended.
+	case cannotWrite || errors.Is(err, errInput): // As a rule, the terminal has been closed.
+		p.AbandonWith(syscall.SIGHUP)
+	case err == nil && cmd.WaitOutput && status.Exited && status.ExitCode == 0 && passedOn.Load() != 0:
+		// The status is the first process's, and says nothing of the jobs that a signal has ended.
+		status = agent.End{ExitCode: -1, Signal: int(passedOn.Load())}
 	}
-	return Outcome{status, p}, causeIfEnded(running, err)
+	return Outcome{status, p}, err
 }
 
 // causeIfEnded replaces an error with the reason why the context ended, if it has.
@@ -118,6 +137,9 @@ func (w *lineWatcher) Read(p []byte) (int, error) {
 	if errors.Is(err, syscall.EBADF) {
 		err = io.EOF // In place of a terminal, nohup gives an input that is open only for writing.
 	}
+	if err != nil && err != io.EOF {
+		err = fmt.Errorf("%w: %w", errInput, err)
+	}
 	if n > 0 {
 		w.inLine.Store(p[n-1] != '\n' && p[n-1] != '\r')
 	}
@@ -136,9 +158,11 @@ func forwardSize(running context.Context, resized <-chan os.Signal, p *agent.Pro
 }
 
 // forwardSignals passes the first signal on. A second kills the command, and a third gives up on it.
-// Errors are left to Wait, which meets the same ones.
-func forwardSignals(running context.Context, signals <-chan os.Signal, p *agent.Process, tty bool, giveUp func(error)) {
+// Errors are left to Wait, which meets the same ones. passedOn gets the number of the last signal that was sent.
+func forwardSignals(running context.Context, signals <-chan os.Signal, p *agent.Process, tty bool, passedOn *atomic.Int64,
+	giveUp func(error)) {
 	count := 0
+	var echoes stopsignal.Echoes
 	for {
 		var sig os.Signal
 		select {
@@ -147,7 +171,7 @@ func forwardSignals(running context.Context, signals <-chan os.Signal, p *agent.
 			return
 		}
 		switch {
-		case sig == syscall.SIGPIPE:
+		case sig == syscall.SIGPIPE || echoes.Has(sig):
 			continue
 		case count > 1:
 			giveUp(fmt.Errorf("gave up on process %d, which may still run", p.PID))
@@ -158,6 +182,7 @@ func forwardSignals(running context.Context, signals <-chan os.Signal, p *agent.
 			sig = syscall.SIGHUP
 		}
 		count++
+		passedOn.Store(int64(sig.(syscall.Signal)))
 		go p.Signal(sig.(syscall.Signal))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -62,21 +61,21 @@ func (t tools) run(ctx context.Context, in runArgs) (commandResult, error) {
 		return commandResult{}, err
 	}
 
-	// A cancelled call kills its command. So once that has started, its calls must outlast ctx.
-	following, stopFollowing := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopFollowing()
-	hasStarted := context.AfterFunc(ctx, stopFollowing)
-	p, err := guest.Start(following, command)
-	hasStarted()
+	// The host drops the result of a cancelled call. So only the kill may outlast ctx, since that uses up no notice of a rollback.
+	p, err := guest.Start(ctx, command)
 	if err != nil {
 		return commandResult{}, err
 	}
+	out := commandResult{PID: p.PID}
 	if in.Background {
 		p.Detach()
-		return commandResult{PID: p.PID}, nil
+	} else {
+		out, err = collect(p)
 	}
-	defer context.AfterFunc(ctx, func() { _ = p.Signal(syscall.SIGKILL) })() // If the kill fails, the timeout ends the command.
-	return collect(p)
+	if ctx.Err() != nil {
+		p.Abandon()
+	}
+	return out, err
 }
 
 type outputArgs struct {
@@ -101,7 +100,7 @@ func collect(p *agent.Process) (commandResult, error) {
 	var stdout, stderr excerpt
 	end, err := p.Wait(&stdout, &stderr)
 	out := commandResult{PID: p.PID, Stdout: stdout.String(), Stderr: stderr.String(), Dropped: p.Dropped}
-	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == "deadline_exceeded" {
+	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == "deadline_exceeded" || end.TimedOut {
 		out.TimedOut = true
 		return out, nil
 	}

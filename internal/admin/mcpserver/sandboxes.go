@@ -18,7 +18,7 @@ const pageSize = 100
 const mostTTL = 10 * 365 * 24 * 3600
 
 func (t tools) addSandboxTools(s *mcp.Server) {
-	add(s, "create_sandbox", adds, "Make a sandbox. If one has this id and template already, it is returned as it is.", t.create)
+	add(s, "create_sandbox", adds, "Make a sandbox. If one exists as asked already, it is returned as it is.", t.create)
 	add(s, "list_sandboxes", reads, "List the sandboxes that you may use, without waking them.", t.list)
 	add(s, "delete_sandbox", destroys, "Delete a sandbox, with its files and processes. Its snapshots and forks stay.", t.delete)
 	add(s, "fork_sandbox", adds, "Make new sandboxes with this one's files, memory and running processes. It goes on unchanged.", t.fork)
@@ -140,10 +140,11 @@ func (t tools) templates(ctx context.Context, _ struct{}) (templateList, error) 
 
 func (t tools) deleteSnapshot(ctx context.Context, in snapshotName) (done, error) {
 	template, err := t.api.Template(ctx, in.Snapshot)
-	if err != nil {
+	switch {
+	case client.Code(err) == client.Forbidden: // The cluster lets a token that may list no templates delete only snapshots.
+	case err != nil:
 		return done{}, err
-	}
-	if !template.Snapshot {
+	case !template.Snapshot:
 		return done{}, fmt.Errorf("%s is a template, and no snapshot", in.Snapshot)
 	}
 	return done{true}, t.api.DeleteTemplate(ctx, in.Snapshot)

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/google/jsonschema-go/jsonschema"
@@ -28,10 +29,19 @@ type tools struct {
 }
 
 // New returns a server whose tools call a cluster. wait is how long a call of a guest is tried while the cluster cannot take it.
+// watch runs beside each call until its context ends, and may give the call up.
 //
 // Preconditions: api is Retrying, which is what makes a repeat safe and a rollback known.
-func New(api *client.Client, version string, wait time.Duration) *mcp.Server {
+func New(api *client.Client, version string, wait time.Duration, watch func(context.Context, func(cause error))) *mcp.Server {
 	server := mcp.NewServer(&mcp.Implementation{Name: "torpor", Version: version}, &mcp.ServerOptions{Instructions: instructions})
+	server.AddReceivingMiddleware(func(next mcp.MethodHandler) mcp.MethodHandler {
+		return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
+			ctx, cancel := context.WithCancelCause(ctx)
+			defer cancel(nil)
+			go watch(ctx, cancel)
+			return next(ctx, method, req)
+		}
+	})
 	t := tools{api, wait}
 	t.addSandboxTools(server)
 	t.addCommandTools(server)
@@ -52,6 +62,10 @@ const idPattern = "^[a-z0-9][a-z0-9-]{0,62}$"
 func add[In, Out any](s *mcp.Server, name string, effect *mcp.ToolAnnotations, about string, run func(context.Context, In) (Out, error)) {
 	handle := func(ctx context.Context, _ *mcp.CallToolRequest, in In) (*mcp.CallToolResult, Out, error) {
 		out, err := run(ctx, in)
+		if err != nil && ctx.Err() != nil && client.Code(err) != client.StateLost && !errors.Is(err, agent.ErrRolledBack) {
+			detail := fmt.Sprint("it is not known whether the call had its effect: ", context.Cause(ctx))
+			err = &client.Error{Status: http.StatusGatewayTimeout, Code: client.Unconfirmed, Detail: detail}
+		}
 		return nil, out, advise(err)
 	}
 	input, err := jsonschema.For[In](nil)

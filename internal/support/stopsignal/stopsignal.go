@@ -1,6 +1,5 @@
 //go:build linux
 
-// Package stopsignal tells the signal that begins a stop from the second one, which has it give up what it cannot save.
 package stopsignal
 
 import (
@@ -23,13 +22,8 @@ const Waits = "the stop waits for actors"
 // AllSaved is the line in which it says that none does.
 const AllSaved = "the stop has no unsaved work left"
 
-const (
-	// echoWithin is how soon the same signal must come again to count as the first one.
-	// sudo and timeout pass on a signal that the process group has had too, which takes them about a millisecond.
-	echoWithin = 50 * time.Millisecond
-	// leastPatience is how long a stop goes on in the usual way, however early the second signal comes. It is a judgement.
-	leastPatience = 10 * time.Second
-)
+// leastPatience is how long a stop goes on in the usual way, however early the second signal comes. It is a judgement.
+const leastPatience = 10 * time.Second
 
 // Notify returns a context that ends at the first SIGINT or SIGTERM, and a channel that the second closes.
 // Call it before parent can end by one of those signals, or that one is not counted.
@@ -44,16 +38,16 @@ func follow(parent context.Context, signals <-chan os.Signal) (context.Context, 
 	giveUp := make(chan struct{})
 	go func() {
 		defer stop()
-		var first os.Signal
+		var echoes Echoes
 		var firstAt time.Time
 		for sig := range signals {
 			stop()
 			switch {
 			case sig == GiveUp: // `torpor up` has been patient already.
-			case sig == Stop, sig == first && time.Since(firstAt) < echoWithin:
+			case sig == Stop, echoes.Has(sig):
 				continue
-			case first == nil:
-				first, firstAt = sig, time.Now()
+			case firstAt.IsZero():
+				firstAt = time.Now()
 				continue
 			default:
 				time.Sleep(leastPatience - time.Since(firstAt))
