@@ -29,6 +29,12 @@ var cases = map[string]func(*testing.T, *user, *links){
 	"a command goes on across cuts and a move":     cutCommands,
 	"files go on across cuts":                      files,
 	"bad input changes nothing":                    badInput,
+	"an unused session keeps to its actor":         unusedSession,
+	"a repeated deletion spares the next":          repeatedDeletion,
+	"a refused repeat denies no effect":            refusedRepeat,
+	"a cancelled start kills its command":          cancelledStart,
+	"no wait loses output":                         sharedOutput,
+	"a later reader learns of a timeout":           attachAfterTimeout,
 }
 
 func TestEveryClientKeepsThePromises(t *testing.T) {

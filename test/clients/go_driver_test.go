@@ -96,8 +96,10 @@ func (g *goClient) perform(s step) (out outcome, err error) {
 	case "rebase":
 		_, err = g.api.Rebase(ctx, s.ID, s.Name, s.Text)
 		delete(g.sessions, s.ID)
-	case "delete":
+	case "delete", "delete by id":
 		err = g.api.DeleteActor(ctx, s.ID)
+	case "delete snapshot":
+		err = g.api.DeleteTemplate(ctx, s.Name)
 	case "cancel timer":
 		err = g.api.CancelTimer(ctx, s.ID, s.Name)
 	case "timers":
@@ -132,6 +134,21 @@ func (g *goClient) inGuest(s step) (out outcome, err error) {
 		return out, err
 	}
 	var file io.Reader
+	if s.Op == "run until" {
+		running, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			poll.Until(func() bool {
+				_, err := os.Stat(s.File)
+				return err == nil
+			})
+		}()
+		_, err = guest.Run(running, agent.Config{Cmd: "sh", Args: []string{"-c", s.Text}}, nil, io.Discard, io.Discard)
+		if running.Err() != nil {
+			err = nil
+		}
+		return out, err
+	}
 	if s.File != "" {
 		opened, err := os.Open(s.File)
 		if err != nil {
@@ -141,6 +158,7 @@ func (g *goClient) inGuest(s step) (out outcome, err error) {
 		file = opened
 	}
 	config := agent.Config{Cmd: "sh", Args: []string{"-c", s.Text}, Cwd: s.Name, Envs: s.Env}
+	timeout := time.Duration(s.Seconds * float64(time.Second))
 	var stdout, stderr bytes.Buffer
 	var p *agent.Process
 	var end agent.End
@@ -159,22 +177,28 @@ func (g *goClient) inGuest(s step) (out outcome, err error) {
 	case s.Op == "read":
 		err = guest.ReadFile(ctx, s.Name, &stdout)
 	case s.Op == "detach":
-		if p, err = guest.Start(ctx, agent.Command{Config: config, Job: true}); err != nil {
+		if p, err = guest.Start(ctx, agent.Command{Config: config, Job: true, Timeout: timeout}); err != nil {
 			return out, err
 		}
 		p.Detach()
 		return outcome{PID: p.PID}, nil
+	case s.Op == "feed":
+		if p, err = guest.Start(ctx, agent.Command{Config: config, Stdin: true}); err == nil {
+			_, err = p.Write([]byte("input"))
+			p.Detach()
+		}
+		return out, err
 	case s.Op == "attach":
 		p, err = guest.Output(ctx, agent.Selector{PID: s.PID}, true)
 	case s.Seconds != 0:
-		p, err = guest.Start(ctx, agent.Command{Config: config, Timeout: time.Duration(s.Seconds * float64(time.Second))})
+		p, err = guest.Start(ctx, agent.Command{Config: config, Timeout: timeout})
 	default:
 		end, err = guest.Run(ctx, config, file, &stdout, &stderr)
 	}
 	if p != nil {
 		end, err = p.Wait(&stdout, &stderr)
 	}
-	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == "deadline_exceeded" {
+	if refusal, ok := errors.AsType[*agent.Error](err); ok && refusal.Code == "deadline_exceeded" || end.TimedOut {
 		return outcome{TimedOut: true, Exit: -1}, nil
 	}
 	if end.Signal != 0 {

@@ -26,6 +26,8 @@ const (
 	failAsProxy       // The call has its effect, and the client gets a load balancer's 502.
 	endToken          // The answer is lost, and the next attempt is refused, as if the token had ended meanwhile.
 	sayPutBack        // The answer is replaced by the refusal of a cluster that has gone back in time.
+	sayItRan          // The call has its effect, and the client is told that it has run, as after a lost answer that is not kept.
+	holdAnswer        // The call has begun its answer, and the client gets none of that for as long as it waits.
 
 	// The faults from here on strike a call before it is passed on.
 	spoilToken
@@ -40,6 +42,11 @@ type links struct {
 	held chan *http.Request
 	// meanwhile, if it is set, runs between a call's effect and its fault.
 	meanwhile atomic.Pointer[func()]
+
+	// gate, if it is set, is called before each call of an actor is passed on.
+	gate atomic.Pointer[func()]
+	// toldOfLoss is set once a call has got state_lost.
+	toldOfLoss atomic.Bool
 
 	mu      sync.Mutex
 	planned map[string]fault // planned has a fault for the next call whose method and path end with the key.
@@ -108,6 +115,9 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	req.Header.Set("Torpor-Wait", rig.Patience.String()) // On a slow machine, no attempt fails but by a planned fault.
 	req.ContentLength = r.ContentLength
 	call := r.Method + " " + r.URL.Path
+	if gate := l.gate.Load(); gate != nil && strings.HasPrefix(r.URL.Path, "/v1/actors/") {
+		(*gate)()
+	}
 	switch l.take(call, true) {
 	case spoilToken:
 		req.Header.Set("Authorization", "Bearer ended")
@@ -126,8 +136,13 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if resp.StatusCode/100 == 2 {
 		f = l.take(call, false)
 	}
+	if resp.Header.Get("Torpor-Error") == "state_lost" {
+		l.toldOfLoss.Store(true)
+	}
 	if f != noFault && f != cutAnswer && f != stallAnswer {
-		_, _ = io.Copy(io.Discard, resp.Body)
+		if f != holdAnswer {
+			_, _ = io.Copy(io.Discard, resp.Body)
+		}
 		if meanwhile := l.meanwhile.Swap(nil); meanwhile != nil {
 			(*meanwhile)()
 		}
@@ -142,6 +157,13 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case sayPutBack:
 		w.Header().Set("Torpor-Error", "state_lost")
 		http.Error(w, `{"detail": "the cluster has been put back", "put_back": true}`, http.StatusPreconditionFailed)
+		return
+	case sayItRan:
+		w.Header().Set("Torpor-Error", "already_ran")
+		http.Error(w, `{"detail": "it has run"}`, http.StatusConflict)
+		return
+	case holdAnswer:
+		<-r.Context().Done()
 		return
 	case failAsProxy:
 		http.Error(w, "bad gateway", http.StatusBadGateway)

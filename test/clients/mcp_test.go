@@ -5,12 +5,16 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -23,19 +27,20 @@ type object = map[string]any
 // host is the official client of the Model Context Protocol, with a `torpor mcp` of its own.
 type host struct {
 	*mcp.ClientSession
-	t   testing.TB
-	ctx context.Context
+	t      testing.TB
+	ctx    context.Context
+	server *exec.Cmd
 }
 
-func startHost(t testing.TB, token string, routers []string) *host {
+func startHost(t testing.TB, token string, routers []string, flags ...string) *host {
 	ctx := rig.Context(t, 2*rig.Patience)
-	cmd := exec.Command(rig.Program, "mcp", "--wait", rig.Patience.String())
+	cmd := exec.Command(rig.Program, append([]string{"mcp", "--wait", rig.Patience.String()}, flags...)...)
 	cmd.Env = environment(token, routers)
 	cmd.Stderr = os.Stderr
 	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(ctx, &mcp.CommandTransport{Command: cmd}, nil)
 	rig.Check(t, err)
 	t.Cleanup(func() { session.Close() })
-	return &host{session, t, ctx}
+	return &host{session, t, ctx, cmd}
 }
 
 func adminHost(t testing.TB) *host { return startHost(t, cluster.Info().Token, cluster.Info().Routers) }
@@ -250,4 +255,68 @@ func TestMCPKillsTheCommandOfACancelledCall(t *testing.T) {
 	rig.Equal(t, "whether the command began", poll.Until(runs), true)
 	cancel()
 	rig.Equal(t, "whether the command ended", poll.Until(func() bool { return !runs() }), true)
+}
+
+// runEndless begins a command, and returns the function that cancels its call.
+func (h *host) runEndless(id string) (cancel func()) {
+	ctx, cancel := context.WithCancel(h.ctx)
+	args := object{"id": id, "command": endless, "timeout_seconds": 3600}
+	go h.CallTool(ctx, &mcp.CallToolParams{Name: "run_command", Arguments: args})
+	return cancel
+}
+
+func TestMCPKillsACommandThatIsCancelledAtItsStart(t *testing.T) {
+	links := newLinks(t)
+	h := startHost(t, cluster.Info().Token, links.urls[:1])
+	id := h.create()
+	began := make(chan struct{})
+	links.meanwhile.Store(new(func() { close(began) }))
+	links.plan(t, "/Start", holdAnswer)
+	cancel := h.runEndless(id)
+	<-began
+	cancel()
+	awaitEndless(t, id, false)
+}
+
+func TestMCPTellsOfACrashThatOnlyACancelledCallHasMet(t *testing.T) {
+	links := newLinks(t)
+	h := startHost(t, cluster.Info().Token, links.urls[:1])
+	id := h.create()
+	cancel := h.runEndless(id)
+	awaitEndless(t, id, true)
+	// The first call that follows the cancellation finds a crash.
+	links.gate.Store(new(sync.OnceFunc(func() { crash(t, id) })))
+	cancel()
+	rig.Equal(t, "whether the kill has met the crash", poll.Until(links.toldOfLoss.Load), true)
+	time.Sleep(200 * time.Millisecond) // A server that takes that for the notice has done so by now, as a rule.
+	h.refuses("list_files", object{"id": id, "path": "/tmp"}, "rolled back")
+	h.use("list_files", object{"id": id, "path": "/tmp"})
+}
+
+func TestMCPKillsItsCommandsWhenItIsStopped(t *testing.T) {
+	h := adminHost(t)
+	id := h.create()
+	defer h.runEndless(id)()
+	awaitEndless(t, id, true)
+	rig.Check(t, h.server.Process.Signal(syscall.SIGTERM))
+	awaitEndless(t, id, false)
+}
+
+func TestMCPGivesUpAFrozenRouter(t *testing.T) {
+	frozen, err := net.Listen("tcp", "127.0.0.1:0") // It accepts nothing.
+	rig.Check(t, err)
+	defer frozen.Close()
+	h := startHost(t, "token", []string{"http://" + frozen.Addr().String()}, "--wait", "1s")
+	h.refuses("list_sandboxes", object{}, "no router answers")
+}
+
+func TestMCPDeletesASnapshotWithATokenForAPrefix(t *testing.T) {
+	id := newID(t)
+	token, err := admin().CreateToken(rig.Context(t, rig.Patience), client.Scope{Prefix: id + "-"}, 0, "")
+	rig.Check(t, err)
+	h := startHost(t, token.Token, cluster.Info().Routers)
+	h.use("create_sandbox", object{"id": id + "-box"})
+	h.use("snapshot_sandbox", object{"id": id + "-box", "snapshot": id + "-saved"})
+	h.use("delete_snapshot", object{"snapshot": id + "-saved"})
+	h.refuses("delete_snapshot", object{"snapshot": template}, "forbidden")
 }

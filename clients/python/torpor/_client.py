@@ -1,5 +1,6 @@
 """The client of a cluster."""
 
+import asyncio
 import os
 import re
 from collections import OrderedDict
@@ -7,9 +8,10 @@ from collections.abc import Mapping, Sequence
 
 from . import models
 from ._api import AsyncAPI
+from ._bound import actor_path
 from ._errors import History
 from ._session import AsyncSession
-from ._transport import Transport
+from ._transport import Transport, encode
 
 
 def _urls_of_environment() -> list[str]:
@@ -48,17 +50,17 @@ class AsyncClient:
     async def create(
         self, id: str, template: str = "base", *, ttl: str | None = None, labels: Mapping[str, str] | None = None
     ) -> AsyncSession:
-        """Makes an actor, unless it exists with that template. With a `ttl`, such as "24h", it is deleted then."""
+        """Makes an actor, unless it exists as asked. With a `ttl`, such as "24h", it is deleted so long after it was made."""
         body: models.CreateActorBody = {"template": template}
         if ttl is not None:
             body["ttl"] = ttl
         if labels is not None:
             body["labels"] = dict(labels)
-        await self.api.create_actor(id, body)
-        return self.session(id)
+        response, _ = await self._transport.send("PUT", actor_path(id), {}, encode(body))
+        return AsyncSession(self._transport, self._accepted, id, response.headers.get("torpor-uid"))
 
     def session(self, id: str) -> AsyncSession:
-        """Returns a session with an actor that exists."""
+        """Returns a session with the actor that has this id at the session's first call."""
         return AsyncSession(self._transport, self._accepted, id)
 
     async def accept_put_back(self) -> None:
@@ -68,6 +70,9 @@ class AsyncClient:
             self._accepted.clear()
 
     async def close(self) -> None:
+        """Detaches the commands that are still being followed, and closes the connections."""
+        loop = asyncio.get_running_loop()  # A forked process has another, and must leave its parent's streams alone.
+        await asyncio.gather(*[release() for release, its_loop in self._transport.releases.items() if its_loop is loop])
         await self._transport.routers.close()
 
     async def __aenter__(self) -> "AsyncClient":

@@ -34,6 +34,16 @@ def unconfirmed(cause: object, key: str | None) -> TorporError:
     return TorporError("unconfirmed", f"it is not known whether the call had its effect: {cause}", key)
 
 
+def after_beginning(error: TorporError) -> TorporError:
+    """Keeps the refusal of a later part of some work from being taken to mean that the whole did nothing."""
+    if not error.put_back and error.code != "not_found":
+        if error.code != "unconfirmed":
+            error.detail = f"the work has begun, but could not be followed: {error.detail}"
+        error.code = "unconfirmed"
+        error.key = None
+    return error
+
+
 class AgentError(Exception):
     """The guest agent has refused a call, with a `code` such as `not_found` or `permission_denied`."""
 

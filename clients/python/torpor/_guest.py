@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import httpx
 
 from ._bound import Bound
-from ._errors import AgentError, TorporError, unconfirmed
+from ._errors import AgentError, TorporError, after_beginning, unconfirmed
 from ._routers import BROKEN
 from ._transport import Answer, encode
 
@@ -19,6 +19,9 @@ BYTES = {"content-type": "application/octet-stream"}
 # A slow call that always fails also looks like a lost answer, so the repeats are counted.
 MOST_REPEATS = 10
 CLEANUP_TIME = 5.0
+
+_cleanups: set[asyncio.Task[None]] = set()
+"""A loop holds its tasks only weakly."""
 
 CODE_OF_STATUS = {
     400: "invalid_argument",
@@ -61,16 +64,25 @@ class Guest:
 
     async def repeat(self, method: str, path: str, headers: Mapping[str, str], body: bytes = b"") -> httpx.Response:
         """Makes a call that is harmless to repeat, until it has the answer."""
-        for _ in range(MOST_REPEATS):
-            if answer := await self.send(method, path, headers, body):
-                return answer.response
+        for repeats in range(MOST_REPEATS):
+            try:
+                if answer := await self.send(method, path, headers, body):
+                    return answer.response
+            except TorporError as error:
+                raise after_beginning(error) if repeats else error
         raise unconfirmed(f"its answer was lost {MOST_REPEATS} times", None)
 
     async def clean_up(self, path: str, message: object) -> None:
-        """Makes a call whose failure nobody could mend. The agent frees what it keeps in the end anyway."""
-        with contextlib.suppress(TorporError, AgentError, TimeoutError):
-            async with asyncio.timeout(CLEANUP_TIME):
+        """Makes a call whose failure nobody could mend. If that is slow, or its caller is cancelled, it goes on in the background."""
+
+        async def call() -> None:
+            with contextlib.suppress(TorporError, AgentError):
                 await self.send("POST", path, JSON, encode(message))
+
+        task = asyncio.create_task(call())
+        _cleanups.add(task)
+        task.add_done_callback(_cleanups.discard)
+        await asyncio.wait([task], timeout=CLEANUP_TIME)
 
 
 class Body:

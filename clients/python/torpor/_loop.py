@@ -6,9 +6,11 @@ A blocked read of a socket could not be given up when its router falls silent, s
 import asyncio
 import os
 import threading
-from collections.abc import AsyncIterator, Coroutine, Iterator
-from typing import Any, Generic, TypeVar
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, Generic, ParamSpec, TypeVar
 
+P = ParamSpec("P")
 T = TypeVar("T")
 W = TypeVar("W", bound="Blocking[Any]")
 
@@ -18,10 +20,31 @@ _loops: dict[int, asyncio.AbstractEventLoop] = {}
 """A forked process has none of its parent's threads, so each pid has its own loop."""
 
 
+class _Threads(ThreadPoolExecutor):
+    """Looks names up and reads files, until the program's very end. Python shuts each pool of threads down when the main thread ends."""
+
+    def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        future: Future[T] = Future()
+
+        def work() -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(fn(*args, **kwargs))
+                except BaseException as error:
+                    future.set_exception(error)
+
+        try:
+            threading.Thread(target=work, name="torpor-work", daemon=True).start()
+        except RuntimeError:  # Some releases of Python start no thread once the program is ending.
+            work()
+        return future
+
+
 def _loop() -> asyncio.AbstractEventLoop:
     pid = os.getpid()
     if pid not in _loops:
         loop = asyncio.new_event_loop()
+        loop.set_default_executor(_Threads())
         if _loops.setdefault(pid, loop) is loop:
             threading.Thread(target=loop.run_forever, name="torpor", daemon=True).start()
         else:

@@ -4,13 +4,14 @@ import asyncio
 import base64
 import contextlib
 import math
+from collections import deque
 from collections.abc import AsyncIterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-from ._errors import AgentError, RollbackError, TorporError, unconfirmed
+from ._errors import AgentError, RollbackError, TorporError, after_beginning, unconfirmed
 from ._guest import BYTES, JSON, Backoff, Guest
-from ._stream import Stream, after_beginning
+from ._stream import Stream
 from ._transport import as_bytes, encode, new_name
 
 INPUT_PART = 4 << 20
@@ -51,6 +52,11 @@ class AsyncProcess:
         self._dropped = dropped
         self._exit_code: int | None = None
         self._timed_out = False
+        self._unread: deque[Output] = deque()
+        """It has what has been read, and neither yielded nor returned."""
+        self._reading = asyncio.Lock()
+        self._readers = 0
+        """It counts the loops over `output` that have begun and not ended. A `wait` takes no output away from those."""
 
     @property
     def pid(self) -> int:
@@ -63,32 +69,30 @@ class AsyncProcess:
 
     async def output(self) -> AsyncIterator[Output]:
         """Yields what the command prints, until it ends. It goes on across a pause, a move or a router's death."""
+        self._readers += 1
         try:
-            while (event := await self._stream.next()) is not None:
-                if raw := event.get("raw"):
-                    is_stderr, data = raw  # Pieces are joined, since each costs a blocking caller a switch of threads.
-                    yield Output("stderr" if is_stderr else "stdout", b"".join([data, *self._stream.more_output(is_stderr)]))
-                for channel, data in event.get("data", {}).items():  # An older agent sends output so.
-                    yield Output("stderr" if channel == "stderr" else "stdout", base64.b64decode(data))
-                if end := event.get("end"):
-                    self._exit_code = 128 + end["signal"] if end.get("signal") else end["exitCode"]
-        except AgentError as error:
-            if error.code != "deadline_exceeded":
-                raise
-            self._timed_out = True
+            while self._unread or await self._read_event() or self._unread:
+                if self._unread:
+                    yield self._unread.popleft()
+        finally:
+            self._readers -= 1
 
     async def wait(self) -> Result:
-        """Waits for the command's end. The result has the output that `output` has not yielded."""
+        """Waits for the command's end. The result has the output that `output` has not yielded, even after a cancelled wait."""
+        while await self._read_event():
+            pass
         pieces: dict[str, list[bytes]] = {"stdout": [], "stderr": []}
-        async for channel, data in self.output():
+        for channel, data in self._unread:
             pieces[channel].append(data)
+        if not self._readers:
+            self._unread.clear()
         return Result(self._exit_code, b"".join(pieces["stdout"]), b"".join(pieces["stderr"]), self._timed_out)
 
     async def write(self, data: bytes | str) -> None:
         """Sends input, once. It raises BrokenPipeError if the command takes no more."""
         data = as_bytes("data", data)
         for offset in range(0, len(data), INPUT_PART):
-            await self._write_part(data[offset : offset + INPUT_PART])
+            await self._write_part(data[offset : offset + INPUT_PART], has_begun=offset > 0)
 
     async def close_stdin(self) -> None:
         await self._control("CloseStdin", {})
@@ -101,6 +105,29 @@ class AsyncProcess:
         """Leaves the command to run in the background. `Session.attach` gives what it prints."""
         await self._stream.release()
 
+    async def _read_event(self) -> bool:
+        """Returns False at the stream's end."""
+        try:
+            async with self._reading:
+                event = await self._stream.next()
+        except AgentError as error:
+            if error.code != "deadline_exceeded":
+                raise
+            self._timed_out = True
+            return False
+        if event is None:
+            return False
+        if raw := event.get("raw"):
+            is_stderr, data = raw  # Pieces are joined, since each costs a blocking caller a switch of threads.
+            self._unread.append(Output("stderr" if is_stderr else "stdout", b"".join([data, *self._stream.more_output(is_stderr)])))
+        for channel, data in event.get("data", {}).items():  # An older agent sends output so.
+            self._unread.append(Output("stderr" if channel == "stderr" else "stdout", base64.b64decode(data)))
+        if (end := event.get("end")) and end.get("timedOut"):
+            self._timed_out = True
+        elif end:
+            self._exit_code = 128 + end["signal"] if end.get("signal") else end["exitCode"]
+        return True
+
     async def _control(self, method: str, message: Mapping[str, object]) -> None:
         try:
             await self._guest.send("POST", "process.Process/" + method, JSON, encode(dict(message, process={"pid": self._pid})))
@@ -108,7 +135,7 @@ class AsyncProcess:
             if error.code != "not_found":
                 raise
 
-    async def _write_part(self, part: bytes) -> None:
+    async def _write_part(self, part: bytes, *, has_begun: bool) -> None:
         """An answer that is lost may have been a refusal. So the part is then sent again, and the agent drops it if it has it."""
         headers = {**BYTES, "agent-input": new_name()}
         again = ""
@@ -119,6 +146,8 @@ class AsyncProcess:
                     return
                 again = "&again=true"
                 await backoff.pause("the answers to the input keep being lost")
+            except TorporError as error:
+                raise after_beginning(error) if has_begun or again else error
             except AgentError as error:
                 if error.code in ("not_found", "failed_precondition"):
                     raise BrokenPipeError(error.detail) from None
@@ -129,9 +158,12 @@ class AsyncProcess:
 
 async def follow(guest: Guest, path: str, message: object, headers: Mapping[str, str]) -> AsyncProcess:
     stream = Stream(guest)
-    await stream.open(path, message, headers)
     try:
+        await stream.open(path, message, headers)
         started = (await stream.next() or {}).get("start")
+    except asyncio.CancelledError:
+        await (stream.abandon() if path == START else stream.release())  # Nobody would know the command's pid.
+        raise
     except AgentError as error:
         if path == START and stream.has_resumed and error.code == "not_found":  # The agent may just have forgotten the stream.
             raise unconfirmed(error, None) from None
@@ -168,14 +200,18 @@ async def finish(process: AsyncProcess, stdin: bytes | None) -> Result:
         return waiting.result()
     except BaseException as error:
         waiting.cancel()
-        await asyncio.wait([waiting])
         if not isinstance(error, RollbackError):
-            await process._guest.clean_up("process.Process/SendSignal", {"process": {"pid": process.pid}, "signal": SIGKILL})
-            await process.detach()
+            await asyncio.shield(_kill(process, waiting))  # A second cancellation must not stop this.
         raise
     finally:
         for task in tasks:
             task.cancel()
+
+
+async def _kill(process: AsyncProcess, reader: asyncio.Task[Result]) -> None:
+    await asyncio.wait([reader])
+    await process._guest.clean_up("process.Process/SendSignal", {"process": {"pid": process.pid}, "signal": SIGKILL})
+    await process.detach()
 
 
 async def _feed(process: AsyncProcess, stdin: bytes) -> None:

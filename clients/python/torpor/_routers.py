@@ -1,11 +1,13 @@
 """The connections to a cluster's routers, and the watch for one that falls silent."""
 
 import asyncio
+import contextlib
 import itertools
+import socket
 import ssl
 import time
 from collections.abc import Awaitable, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import httpx
 
@@ -15,11 +17,24 @@ T = TypeVar("T")
 FIRST_PROBE_AFTER = 0.5
 PROBE_EVERY = 2.0
 CONNECT_TIMEOUT = 10.0
+KEEPALIVE_EVERY = 15
+"""It is in seconds, and is Go's default."""
 
 BROKEN = (httpx.TransportError, OSError)
 """The errors of a connection. Some releases of httpx let those of TLS through as they are."""
 
 NEVER_CONNECTED = (httpx.ConnectError, httpx.ConnectTimeout, ssl.SSLCertVerificationError)
+
+
+async def _keep_alive(event: str, info: dict[str, Any]) -> None:
+    """Has the kernel find a connection that has died with no FIN or reset. Older releases of httpx take no options for their sockets."""
+    if event == "connection.connect_tcp.complete":
+        with contextlib.suppress(OSError):  # The connection may have ended already.
+            opened = info["return_value"].get_extra_info("socket")
+            opened.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for name in ("TCP_KEEPIDLE", "TCP_KEEPALIVE", "TCP_KEEPINTVL"):  # The second is macOS's name for the first.
+                if hasattr(socket, name):
+                    opened.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), KEEPALIVE_EVERY)
 
 
 class Routers:
@@ -52,7 +67,7 @@ class Routers:
             limits = httpx.Limits(max_connections=None, max_keepalive_connections=64, keepalive_expiry=240)
             self._pool = httpx.AsyncHTTPTransport(verify=self._tls, limits=limits)
             self._loop = loop
-        request.extensions = {"timeout": {"connect": CONNECT_TIMEOUT}}
+        request.extensions = {"timeout": {"connect": CONNECT_TIMEOUT}, "trace": _keep_alive}
         # anyio 3 leaves a task that has connected marked as being cancelled, which breaks asyncio.timeout. So this gets its own task.
         response = await asyncio.create_task(self._pool.handle_async_request(request))
         response.request = request

@@ -30,12 +30,13 @@ class AsyncSession:
     Once the actor is deleted, calls raise `not_found`, even if another actor has its id.
     """
 
-    def __init__(self, transport: Transport, accepted: OrderedDict[str, History], id: str) -> None:
+    def __init__(self, transport: Transport, accepted: OrderedDict[str, History], id: str, uid: str | None = None) -> None:
         actor_path(id)
         self._transport = transport
         self._accepted = accepted
         """It is the client's, by uid, so that a new session does not skip a rollback that no earlier one has accepted."""
         self._id = id
+        self._uid = uid
         self._bound: Bound | None = None
 
     @property
@@ -96,8 +97,9 @@ class AsyncSession:
 
     async def fork(self, *ids: str) -> list["AsyncSession"]:
         """Makes up to 100 new actors with this one's memory, processes and files. All are made, or none is."""
-        await (await self._begin()).send("POST", "fork", {}, encode({"ids": ids}))
-        return [AsyncSession(self._transport, self._accepted, id) for id in ids]
+        response, _ = await (await self._begin()).send("POST", "fork", {}, encode({"ids": ids}))
+        uids = response.json().get("uids", {})
+        return [AsyncSession(self._transport, self._accepted, id, uids.get(id)) for id in ids]
 
     async def snapshot(self, name: str) -> None:
         """Makes a template of the actor as it is now, to rewind to or to make actors from."""
@@ -189,7 +191,7 @@ class AsyncSession:
     async def _begin(self) -> Bound:
         """The first call reads the count of rollbacks, so that a crash during that very call is noticed too."""
         if self._bound is None:
-            _, history = await read_status(self._transport, self._id)
+            _, history = await read_status(self._transport, self._id, self._uid)
             return self._bound or self._expect(self._accepted.get(history.uid, history))
         return self._bound
 

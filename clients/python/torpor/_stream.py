@@ -4,12 +4,13 @@ The agent numbers a stream's messages, and keeps them under the stream's name. S
 the stream resumes after the last message that has been read. A frame is a byte of flags, a length of 4 bytes, and the message.
 """
 
+import asyncio
 import json
 import struct
 from collections.abc import Mapping
 from typing import Any
 
-from ._errors import AgentError, TorporError
+from ._errors import AgentError, TorporError, after_beginning
 from ._guest import Backoff, Body, Guest
 from ._transport import encode, new_name
 
@@ -38,9 +39,11 @@ class Stream:
         self._body: Body | None = None
         self._buffer = bytearray()
         self._has_ended = False
+        self._last_error: AgentError | None = None
 
     async def open(self, path: str, message: object, headers: Mapping[str, str]) -> None:
         await self._switch(path, message, {**headers, "agent-stream": self._name, "agent-releases": "true"})
+        self._guest.bound.transport.releases[self.release] = asyncio.get_running_loop()
 
     async def next(self) -> dict[str, Any] | None:
         """Returns the next message's event, or None at the stream's end. Raw output comes as {"raw": (is_stderr, bytes)}."""
@@ -51,16 +54,20 @@ class Stream:
                 if self._body is None:
                     await backoff.pause("the answers about the command keep being lost")
                 continue
-            frame = await self._read_frame(self._body)
+            body = self._body
+            frame = await self._read_frame(body)
             if frame is None:
                 # A quiet command may meet any number of moves. Only a faulty agent ends a response with no last frame.
-                is_cut = not self._body.is_whole
+                is_cut = not body.is_whole
                 await self._close_body()
                 await backoff.pause("the guest agent keeps ending its answer early", forever=is_cut)
             elif frame[0] == FLAG_LAST:
-                await self._end_response(self._body, json.loads(frame[1]))
+                await self._end_response(body, json.loads(frame[1]))
             else:
                 return self._parse(*frame)
+        error, self._last_error = self._last_error, None
+        if error:
+            raise error
         return None
 
     def more_output(self, is_stderr: bool) -> list[bytes]:
@@ -76,9 +83,20 @@ class Stream:
 
     async def release(self) -> None:
         """Gives the stream up, and leaves its process to run on."""
-        self._has_ended = True
+        await self._release({})
+
+    async def abandon(self) -> None:
+        """Gives the stream up, and kills the process that it may have started."""
+        await self._release({"kill": True})
+
+    async def _release(self, how: Mapping[str, bool]) -> None:
+        self._end()
         await self._close_body()
-        await self._guest.clean_up("agent.Stream/Release", {"stream": self._name, "after": self._after})
+        await self._guest.clean_up("agent.Stream/Release", {"stream": self._name, "after": self._after, **how})
+
+    def _end(self) -> None:
+        self._has_ended = True
+        self._guest.bound.transport.releases.pop(self.release, None)
 
     def _parse(self, flags: int, message: bytes) -> dict[str, Any]:
         event: dict[str, Any]
@@ -121,18 +139,19 @@ class Stream:
         await self._close_body()
         if not body.is_whole:
             return
-        self._has_ended = True
+        self._end()
+        if error := last.get("error"):  # It is kept, since the reader may be cancelled during the release.
+            self._last_error = AgentError(error["code"], error["message"])
         if last.get("release") or self._size > KEPT_ABOVE // 4:
             await self.release()
-        if error := last.get("error"):
-            raise AgentError(error["code"], error["message"])
 
     async def _resume(self) -> None:
         self.has_resumed = True
         try:
             await self._switch("agent.Stream/Resume", {"stream": self._name, "after": self._after}, {})
-        except TorporError as error:
-            raise after_beginning(error)
+        except (TorporError, AgentError) as error:
+            self._guest.bound.transport.releases.pop(self.release, None)
+            raise after_beginning(error) if isinstance(error, TorporError) else error
 
     async def _switch(self, path: str, message: object, headers: Mapping[str, str]) -> None:
         """Reads on from a new response. The last is closed only once that has begun, so that the actor is never idle between them."""
@@ -148,12 +167,3 @@ class Stream:
         self._buffer.clear()
         if body:
             await body.close()
-
-
-def after_beginning(error: TorporError) -> TorporError:
-    """Keeps the refusal of a later call about a command from being taken to mean that the command did nothing."""
-    if not error.put_back and error.code != "not_found":
-        error.code = "unconfirmed"
-        error.detail = f"the command has begun, but could not be followed: {error.detail}"
-        error.key = None
-    return error

@@ -226,7 +226,7 @@ class Process(_loop.Blocking[AsyncProcess]):
         return _loop.iterate(self._inner.output())
 
     def wait(self) -> Result:
-        """Waits for the command's end. The result has the output that `output` has not yielded."""
+        """Waits for the command's end. The result has the output that `output` has not yielded, even after a cancelled wait."""
         return _loop.run(self._inner.wait())
 
     def write(self, data: bytes | str) -> None:
@@ -357,11 +357,11 @@ class Client(_loop.Blocking[AsyncClient]):
         return API._of(self._inner.api)
 
     def create(self, id: str, template: str='base', *, ttl: str | None=None, labels: Mapping[str, str] | None=None) -> Session:
-        """Makes an actor, unless it exists with that template. With a `ttl`, such as "24h", it is deleted then."""
+        """Makes an actor, unless it exists as asked. With a `ttl`, such as "24h", it is deleted so long after it was made."""
         return Session._of(_loop.run(self._inner.create(id, template, ttl=ttl, labels=labels)))
 
     def session(self, id: str) -> Session:
-        """Returns a session with an actor that exists."""
+        """Returns a session with the actor that has this id at the session's first call."""
         return Session._of(self._inner.session(id))
 
     def accept_put_back(self) -> None:
@@ -369,6 +369,7 @@ class Client(_loop.Blocking[AsyncClient]):
         _loop.run(self._inner.accept_put_back())
 
     def close(self) -> None:
+        """Detaches the commands that are still being followed, and closes the connections."""
         _loop.run(self._inner.close())
 
     def __enter__(self) -> Client:

@@ -6,6 +6,7 @@ so that the caller never takes it for a call that did nothing.
 
 Three things make a repeat harmless. A request's key keeps it from running twice. Its revision keeps it from an actor that has been
 created since. And the attempt after a doubtful one ends its series, so that the doubtful one cannot arrive late and undo a later call.
+The repeat of a deletion also names a revision from before its first attempt, and so spares what has been created since.
 """
 
 import asyncio
@@ -14,7 +15,7 @@ import random
 import re
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlencode
 
@@ -37,6 +38,7 @@ TO_GUEST = re.compile(r"/v1/actors/[^/]+/http/.*")
 HAS_KEY = re.compile(r"/v1/actors/[^/]+/(fork|snapshot|reboot|rewind|http/.*)")
 REPEATABLE = re.compile(r"/v1/build-cache|/v1/actors(/[^/]+(/(pause|resume|prefetch|fork|snapshot|reboot|rewind|http/.*))?)?")
 HARMLESS_IF_LATE = re.compile(r"/v1/build-cache|/v1/actors/[^/]+/prefetch")
+DELETES_BY_NAME = re.compile(r"/v1/(actors/|templates/|secrets/|tenants/|webhook)")
 
 SAYS_NOTHING_OF_EARLIER_ATTEMPTS = ("unauthenticated", "forbidden", "not_found", "state_lost", "over_quota", "port_closed")
 
@@ -101,6 +103,8 @@ class Transport:
         self.retry_for = retry_for
         self.put_back: TorporError | None = None
         """It is raised by each call, until the user has accepted it."""
+        self.releases: dict[Callable[[], Awaitable[None]], asyncio.AbstractEventLoop] = {}
+        """It has a function for each open stream, with that stream's loop. One that is left open would hold its command up."""
         self._token = token
         self._revision = "0"
         self._series = "0"
@@ -133,6 +137,9 @@ class Transport:
         if has_series:
             sent["torpor-series"] = self._series
         key = sent.get(KEY)
+        for_repeats = {"torpor-end-series": "true"}
+        if method == "DELETE" and not to_guest and DELETES_BY_NAME.match(path) and "?uid=" not in target:
+            for_repeats["torpor-first-revision"] = (await self.call("GET", "/v1/revision", None, None))["revision"]
 
         in_doubt = False
         since = time.monotonic()
@@ -181,7 +188,7 @@ class Transport:
                 since = since if in_doubt else time.monotonic()
                 in_doubt = True
                 if has_series:
-                    sent["torpor-end-series"] = "true"
+                    sent.update(for_repeats)
             elif error.code not in ("not_delivered", "overloaded"):
                 raise error
 

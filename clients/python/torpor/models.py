@@ -447,6 +447,8 @@ class ForkActorBody(TypedDict):
 class ForkedAnswer(TypedDict):
     checkpoint: int
     ids: NotRequired[list[str]]
+    uids: NotRequired[dict[str, str]]
+    'The Torpor-Uid of each fork, by its id.'
     name: NotRequired[str]
 
 

@@ -14,6 +14,9 @@ const noRouter = 'http://router.invalid'
 /** These answers may be large or endless, so they are not read before they are returned. */
 const streamedPath = /^\/v1\/actors\/[^/]+\/(export|logs)$/
 
+/** A caller's signal reaches that of its Request only while the Request lives, so each is held for as long as its answer's body. */
+const requestOf = new WeakMap<ReadableStream, Request>()
+
 type ActorSettings = operations['createActor']['requestBody']['content']['application/json']
 
 export interface ClientOptions {
@@ -58,11 +61,12 @@ export class Client {
 
   /** Makes an actor, unless it exists as asked. The default template is `base`. */
   async create(id: string, settings: Partial<ActorSettings> = {}): Promise<Session> {
-    await this.api.PUT('/v1/actors/{id}', { params: { path: { id } }, body: { ...settings, template: settings.template ?? 'base' } })
-    return this.session(id)
+    const body = { ...settings, template: settings.template ?? 'base' }
+    const { response } = await this.api.PUT('/v1/actors/{id}', { params: { path: { id } }, body })
+    return new Session(this.#transport, this.#accepted, id, response.headers.get('torpor-uid') ?? undefined)
   }
 
-  /** Returns a session with an actor that exists. */
+  /** Returns a session with the actor that has this id at the session's first call. */
   session(id: string): Session {
     return new Session(this.#transport, this.#accepted, id)
   }
@@ -83,6 +87,7 @@ export class Client {
       signal: request.signal,
       stream: streamedPath.test(pathname),
     })
+    if (response.body) requestOf.set(response.body, request)
     return response
   }
 }

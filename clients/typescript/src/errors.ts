@@ -36,6 +36,16 @@ export function unconfirmed(cause: unknown, key?: string): TorporError {
   return new TorporError('unconfirmed', `it is not known whether the call had its effect: ${why}`, key, { cause })
 }
 
+/** Keeps the refusal of a later part of some work from being taken to mean that the whole did nothing. */
+export function afterBeginning(error: unknown): never {
+  if (error instanceof TorporError && !error.putBack && error.code !== 'not_found') {
+    if (error.code !== 'unconfirmed') error.message = `the work has begun, but could not be followed: ${error.message}`
+    error.code = 'unconfirmed'
+    error.key = undefined
+  }
+  throw error
+}
+
 /** The guest agent has refused a call, with a code such as `not_found` or `permission_denied`. */
 export class AgentError extends Error {
   override name = 'AgentError'

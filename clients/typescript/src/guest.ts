@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from 'node:timers/promises'
 
 import type { Bound } from './bound.js'
-import { AgentError, TorporError, unconfirmed } from './errors.js'
+import { afterBeginning, AgentError, TorporError, unconfirmed } from './errors.js'
 import { type Answer, type Call, encode, parseObject } from './transport.js'
 
 const port = '49983'
@@ -65,7 +65,7 @@ export class Guest {
   /** Makes a call that is harmless to repeat, until it has the answer. */
   async repeat(call: Call): Promise<Response> {
     for (let i = 0; i < mostRepeats; i++) {
-      const answer = await this.send(call)
+      const answer = await this.send(call).catch(i > 0 ? afterBeginning : undefined)
       if (answer) return answer.response
     }
     throw unconfirmed(`its answer was lost ${mostRepeats} times`)

@@ -1,8 +1,10 @@
 // Commands in an actor.
 
-import { AgentError, hasAgentCode, RollbackError, unconfirmed } from './errors.js'
+import { setImmediate } from 'node:timers/promises'
+
+import { afterBeginning, AgentError, hasAgentCode, RollbackError, unconfirmed } from './errors.js'
 import { Backoff, type Guest, postBytes, postJSON } from './guest.js'
-import { afterBeginning, type Output, Stream } from './stream.js'
+import { type Output, Stream } from './stream.js'
 import { asBytes, newName } from './transport.js'
 
 export type { Output }
@@ -34,6 +36,13 @@ export class Process {
   readonly #stream: Stream
   #exitCode: number | null = null
   #timedOut = false
+  /** It has what has been read, and neither yielded nor returned. */
+  #unread: Output[] = []
+  /** It is the read that is under way, which all who wait for more share. */
+  #reading: Promise<boolean> | undefined
+  /** It counts the loops over `output` that have begun and not ended. A `wait` takes no output away from those. */
+  #readers = 0
+  #result: Result | undefined
 
   constructor(
     stream: Stream,
@@ -46,24 +55,28 @@ export class Process {
 
   /** Yields what the command prints, until it ends. It goes on across a pause, a move or a router's death. */
   async *output(): AsyncGenerator<Output, void> {
+    this.#readers++
     try {
-      for (let event; (event = await this.#stream.next()); ) {
-        if (event.raw) yield event.raw
-        for (const [channel, data] of Object.entries(event.data ?? {})) {
-          yield { channel: channel === 'stderr' ? 'stderr' : 'stdout', data: Buffer.from(data, 'base64') }
-        }
-        if (event.end) this.#exitCode = event.end.signal ? 128 + event.end.signal : event.end.exitCode
+      while (this.#unread.length > 0 || (await this.#readMore()) || this.#unread.length > 0) {
+        const piece = this.#unread.shift()
+        if (piece) yield piece
       }
-    } catch (error) {
-      if (!hasAgentCode(error, 'deadline_exceeded')) throw error
-      this.#timedOut = true
+    } finally {
+      this.#readers--
     }
   }
 
   /** Waits for the command's end. The result has the output that `output` has not yielded. */
   async wait(): Promise<Result> {
+    while (await this.#readMore());
+    if (this.#readers > 0) await setImmediate() // A loop that keeps up takes its last pieces now.
+    return (this.#result ??= this.#takeResult())
+  }
+
+  #takeResult(): Result {
     const pieces = { stdout: [] as Buffer[], stderr: [] as Buffer[] }
-    for await (const { channel, data } of this.output()) pieces[channel].push(data)
+    for (const { channel, data } of this.#unread) pieces[channel].push(data)
+    if (this.#readers === 0) this.#unread = []
     const stdout = Buffer.concat(pieces.stdout)
     return {
       exitCode: this.#exitCode,
@@ -79,7 +92,9 @@ export class Process {
   /** Sends input, once. It throws an AgentError with the code `broken_pipe` if the command takes no more. */
   async write(input: Uint8Array | string): Promise<void> {
     const data = asBytes('input', input)
-    for (let offset = 0; offset < data.length; offset += inputPart) await this.#writePart(data.subarray(offset, offset + inputPart))
+    for (let offset = 0; offset < data.length; offset += inputPart) {
+      await this.#writePart(data.subarray(offset, offset + inputPart)).catch(offset > 0 ? afterBeginning : undefined)
+    }
   }
 
   async closeStdin(): Promise<void> {
@@ -94,6 +109,26 @@ export class Process {
   /** Leaves the command to run in the background. `Session.attach` gives what it prints. */
   async detach(): Promise<void> {
     await this.#stream.release()
+  }
+
+  /** Reads one event, and returns false at the stream's end. */
+  #readMore(): Promise<boolean> {
+    return (this.#reading ??= this.#readEvent().finally(() => (this.#reading = undefined)))
+  }
+
+  async #readEvent(): Promise<boolean> {
+    const event = await this.#stream.next().catch((error: unknown) => {
+      if (!hasAgentCode(error, 'deadline_exceeded')) throw error
+      this.#timedOut = true
+    })
+    if (!event) return false
+    if (event.raw) this.#unread.push(event.raw)
+    for (const [channel, data] of Object.entries(event.data ?? {})) {
+      this.#unread.push({ channel: channel === 'stderr' ? 'stderr' : 'stdout', data: Buffer.from(data, 'base64') })
+    }
+    if (event.end?.timedOut) this.#timedOut = true
+    else if (event.end) this.#exitCode = event.end.signal ? 128 + event.end.signal : event.end.exitCode
+    return true
   }
 
   async #control(method: string, message: object): Promise<void> {
@@ -116,6 +151,7 @@ export class Process {
         await backoff.pause('the answers to the input keep being lost')
       } catch (error) {
         if (hasAgentCode(error, 'not_found', 'failed_precondition')) throw new AgentError('broken_pipe', error.message)
+        if (again && !(error instanceof AgentError)) afterBeginning(error)
         if (!hasAgentCode(error, 'resource_exhausted')) throw error
         await backoff.pause('the command has yet to read its earlier input', true)
       }
@@ -125,8 +161,10 @@ export class Process {
 
 export async function follow(guest: Guest, target: string, message: unknown, headers: Record<string, string>): Promise<Process> {
   const stream = new Stream(guest)
-  await stream.open(target, message, headers)
-  const first = await stream.next().catch((error: unknown) => {
+  guest.signal?.throwIfAborted()
+  const opening = stream.open(target, message, headers).then(() => stream.next())
+  const first = await opening.catch(async (error: unknown) => {
+    if (guest.signal?.aborted) await stream.release({ kill: target === startPath }) // Nobody would know the command's pid.
     // After a resumption, the agent may just have forgotten the stream.
     throw target === startPath && stream.hasResumed && hasAgentCode(error, 'not_found') ? unconfirmed(error) : error
   })

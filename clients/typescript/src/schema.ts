@@ -1183,6 +1183,10 @@ export interface components {
                 "application/json": {
                     checkpoint: components["schemas"]["Count"];
                     ids?: components["schemas"]["Name"][];
+                    /** @description The Torpor-Uid of each fork, by its id. */
+                    uids?: {
+                        [key: string]: string;
+                    };
                     name?: components["schemas"]["Name"];
                 };
             };

@@ -45,13 +45,17 @@ export class Session {
   /** It is the client's, by uid, so that a new session does not skip a rollback that no earlier one has accepted. */
   readonly #accepted: Map<string, History>
   readonly #path: string
+  /** It is that of the actor which the call that gave this session has made. */
+  readonly #madeUID: string | undefined
   #bound: Bound | undefined
 
   constructor(
     transport: Transport,
     accepted: Map<string, History>,
     readonly id: string,
+    uid?: string,
   ) {
+    this.#madeUID = uid
     this.#transport = transport
     this.#accepted = accepted
     this.#path = actorPath(id)
@@ -91,8 +95,8 @@ export class Session {
 
   /** Makes up to 100 new actors with this one's memory, processes and files. All are made, or none is. */
   async fork<IDs extends string[]>(...ids: IDs): Promise<{ [I in keyof IDs]: Session }> {
-    await this.#buildOn('fork', { ids })
-    return ids.map((id) => new Session(this.#transport, this.#accepted, id)) as { [I in keyof IDs]: Session }
+    const { uids } = (await (await this.#buildOn('fork', { ids })).json()) as { uids?: Record<string, string> }
+    return ids.map((id) => new Session(this.#transport, this.#accepted, id, uids?.[id])) as { [I in keyof IDs]: Session }
   }
 
   /** Makes a template of the actor as it is now, to rewind to or to make actors from. */
@@ -186,7 +190,7 @@ export class Session {
   /** The first call reads the count of rollbacks, so that a crash during that very call is noticed too. */
   async #begin(signal?: AbortSignal): Promise<Bound> {
     if (this.#bound) return this.#bound
-    const [, history] = await readStatus(this.#transport, this.id, undefined, signal)
+    const [, history] = await readStatus(this.#transport, this.id, this.#madeUID, signal)
     return (this.#bound ??= this.#expect(this.#accepted.get(history.uid) ?? history))
   }
 
@@ -205,8 +209,8 @@ export class Session {
     return new Guest(await this.#begin(signal), user, signal)
   }
 
-  async #buildOn(target: string, message?: object): Promise<void> {
-    await (await this.#begin()).send({ method: 'POST', target, body: message && encode(message) })
+  async #buildOn(target: string, message?: object): Promise<Response> {
+    return (await (await this.#begin()).send({ method: 'POST', target, body: message && encode(message) })).response
   }
 
   /** Makes a call that needs only the same actor, whatever its count of rollbacks. */

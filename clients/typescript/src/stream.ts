@@ -3,7 +3,7 @@
 // The agent numbers a stream's messages, and keeps them under the stream's name. So when a response is cut, as it is if the actor moves,
 // the stream resumes after the last message that has been read. A frame is a byte of flags, a length of 4 bytes, and the message.
 
-import { AgentError, TorporError } from './errors.js'
+import { afterBeginning, AgentError } from './errors.js'
 import { Backoff, Body, type Guest } from './guest.js'
 import { encode, newName } from './transport.js'
 
@@ -29,7 +29,7 @@ export interface Event {
   raw?: Output
   /** An older agent sends output so, in base64. */
   data?: Record<string, string>
-  end?: { exitCode: number; signal?: number }
+  end?: { exitCode: number; signal?: number; timedOut?: boolean }
 }
 
 interface Last {
@@ -77,11 +77,11 @@ export class Stream {
     return undefined
   }
 
-  /** Gives the stream up, and leaves its process to run on. */
-  async release(): Promise<void> {
+  /** Gives the stream up. It leaves its process to run on, or else kills the one that it may have started. */
+  async release(how: { kill?: boolean } = {}): Promise<void> {
     this.#hasEnded = true
     this.#closeBody()
-    await this.guest.cleanUp('agent.Stream/Release', { stream: this.#name, after: this.#after })
+    await this.guest.cleanUp('agent.Stream/Release', { stream: this.#name, after: this.#after, ...how })
   }
 
   #parse(flags: number, message: Buffer): Event {
@@ -143,14 +143,4 @@ export class Stream {
     this.#body = undefined
     this.#buffer = Buffer.alloc(0)
   }
-}
-
-/** Keeps the refusal of a later call about a command from being taken to mean that the command did nothing. */
-export function afterBeginning(error: unknown): never {
-  if (error instanceof TorporError && !error.putBack && error.code !== 'not_found') {
-    error.code = 'unconfirmed'
-    error.message = `the command has begun, but could not be followed: ${error.message}`
-    error.key = undefined
-  }
-  throw error
 }

@@ -6,6 +6,7 @@
 //
 // Three things make a repeat harmless. A request's key keeps it from running twice. Its revision keeps it from an actor that has been
 // created since. And the attempt after a doubtful one ends its series, so that the doubtful one cannot arrive late and undo a later call.
+// The repeat of a deletion also names a revision from before its first attempt, and so spares what has been created since.
 
 import { setTimeout as sleep } from 'node:timers/promises'
 
@@ -25,6 +26,7 @@ const toGuestPath = /^\/v1\/actors\/[^/]+\/http\//
 const keyedPath = /^\/v1\/actors\/[^/]+\/(fork|snapshot|reboot|rewind|http\/.*)$/
 const repeatablePath = /^\/v1\/(build-cache|actors(\/[^/]+(\/(pause|resume|prefetch|fork|snapshot|reboot|rewind|export|http\/.*))?)?)$/
 const harmlessIfLatePath = /^\/v1\/(build-cache|actors\/[^/]+\/(prefetch|export))$/
+const deletesByNamePath = /^\/v1\/(actors\/|templates\/|secrets\/|tenants\/|webhook)/
 
 const saysNothingOfEarlierAttempts: Code[] = ['unauthenticated', 'forbidden', 'not_found', 'state_lost', 'over_quota', 'port_closed']
 
@@ -148,6 +150,8 @@ export class Transport {
     if (keyedPath.test(path) && !sent.has(keyHeader)) sent.set(keyHeader, newName())
     if (hasSeries) sent.set('torpor-series', this.#series)
     const key = sent.get(keyHeader) ?? undefined
+    const deletesByName = method === 'DELETE' && !toGuest && deletesByNamePath.test(path) && !call.target.includes('?uid=')
+    const firstRevision = deletesByName && (await this.#readRevision(signal))
 
     let inDoubt = false
     const giveUp = (error: unknown) => (inDoubt ? unconfirmed(error, key) : error)
@@ -200,6 +204,7 @@ export class Transport {
         if (!inDoubt) since = performance.now()
         inDoubt = true
         if (hasSeries) sent.set('torpor-end-series', 'true')
+        if (firstRevision) sent.set('torpor-first-revision', firstRevision)
       } else if (error.code !== 'not_delivered' && error.code !== 'overloaded') {
         throw error
       }
@@ -211,6 +216,11 @@ export class Transport {
       if (isTooLate || error.needsReboot || (inDoubt && !repeatable)) throw giveUp(error)
       await sleep(pause, undefined, { signal }).catch(() => {}) // The next round sees the abort.
     }
+  }
+
+  async #readRevision(signal?: AbortSignal): Promise<string> {
+    const { response } = await this.send({ method: 'GET', target: '/v1/revision', signal })
+    return ((await response.json()) as { revision: string }).revision
   }
 }
 

@@ -1,7 +1,8 @@
 // Does what each line of its input says through the TypeScript client, and prints the outcome. See driver_test.go.
 import { createHash } from 'node:crypto'
-import { createReadStream, readFileSync } from 'node:fs'
+import { createReadStream, existsSync, readFileSync } from 'node:fs'
 import { createInterface } from 'node:readline'
+import { setTimeout as sleep } from 'node:timers/promises'
 
 import { AgentError, Client, RollbackError, TorporError } from '@torpor-dev/client'
 
@@ -44,6 +45,36 @@ async function perform({ Op, ID = '', Name, Text, Key, Durable, File, Seconds, E
     case 'accept':
       return s.accept(rollback)
     case 'fork':
+      sessions[Name] = (await s.fork(Name))[0]
+      return
+    case 'delete by id':
+      return void (await client.api.DELETE('/v1/actors/{id}', { params: { path: { id: ID } } }))
+    case 'delete snapshot':
+      return void (await client.api.DELETE('/v1/templates/{name}', { params: { path: { name: Name } } }))
+    case 'feed':
+      return (await s.start(Text, { stdin: true })).write('input')
+    case 'run until': {
+      const cancel = new AbortController()
+      const running = s.run(Text, { signal: cancel.signal }).catch(() => {})
+      while (!existsSync(File)) await sleep(10)
+      cancel.abort()
+      return running
+    }
+    case 'wait twice': {
+      const process = await s.start(Text, { stdin: true })
+      await Promise.race([process.wait(), sleep(1000 * Seconds)])
+      const [ended] = await Promise.all([process.wait(), process.closeStdin()])
+      return result(ended)
+    }
+    case 'read and wait': {
+      const process = await s.start(Text)
+      const pieces = []
+      const reading = async () => {
+        for await (const { data } of process.output()) pieces.push(await sleep(1, data))
+      }
+      const [, ended] = await Promise.all([reading(), process.wait()])
+      return { Exit: ended.exitCode, Sum: sum(Buffer.concat(pieces)) }
+    }
     case 'snapshot':
     case 'rewind':
     case 'remove':
@@ -64,7 +95,7 @@ async function perform({ Op, ID = '', Name, Text, Key, Durable, File, Seconds, E
     case 'run':
       return result(await s.run(Text, { stdin: File && readFileSync(File), cwd: Name, env: Env, timeoutMs: Seconds && 1000 * Seconds }))
     case 'detach': {
-      const process = await s.start(Text)
+      const process = await s.start(Text, { timeoutMs: Seconds && 1000 * Seconds })
       await process.detach()
       return { PID: process.pid }
     }

@@ -1,0 +1,64 @@
+package clients
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/torpor-dev/torpor/test/rig"
+)
+
+// These tests are about what one language's runtime does to its client.
+
+// runProgram runs a program in a project, with the id of a new actor as its argument, and returns what it prints.
+func runProgram(t *testing.T, project, interpreter, file, text string) (id, printed string) {
+	id = newActor(t)
+	rig.Check(t, os.WriteFile(filepath.Join(project, file), []byte(text), 0o644))
+	printed, err := shell(project, fmt.Sprintf("timeout %d %s %s %s", int(rig.Patience.Seconds()), interpreter, file, id))
+	rig.Check(t, err)
+	return id, strings.TrimSpace(printed)
+}
+
+func TestPythonWorksAtExit(t *testing.T) {
+	id, _ := runProgram(t, pythonProject(t), "venv/bin/python", "at_exit.py", `
+import atexit, os, sys, torpor
+with torpor.Client(os.environ["TORPOR_URL"].replace("127.0.0.1", "localhost")) as client:
+    box = client.session(sys.argv[1])
+    box.status()
+atexit.register(box.delete)
+`)
+	rig.Equal(t, "whether the actor exists", exists(t, id), false)
+}
+
+func TestPythonHasItsConnectionsProbed(t *testing.T) {
+	_, printed := runProgram(t, pythonProject(t), "venv/bin/python", "probed.py", `
+import os, socket, stat, sys, torpor
+client = torpor.Client()
+client.session(sys.argv[1]).status()
+found = set()
+for fd in range(3, 100):
+    if os.path.exists(f"/proc/self/fd/{fd}") and stat.S_ISSOCK(os.fstat(fd).st_mode):
+        with socket.socket(fileno=os.dup(fd)) as s:
+            if s.family == socket.AF_INET:
+                found.add((s.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE), s.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE)))
+print((1, 15) in found)
+`)
+	rig.Equal(t, "whether a connection has keepalives", printed, "True")
+}
+
+func TestTypeScriptAbortsAStreamAfterACollection(t *testing.T) {
+	_, printed := runProgram(t, typeScriptProject(t), "node --expose-gc", "abort.mjs", `
+import { setTimeout as sleep } from 'node:timers/promises'
+import { Client } from '@torpor-dev/client'
+const cancel = new AbortController()
+const params = { path: { id: process.argv[2] }, query: { follow: true } }
+const { data } = await new Client().api.GET('/v1/actors/{id}/logs', { params, parseAs: 'stream', signal: cancel.signal })
+const reading = (async () => { for await (const _ of data); })().catch((error) => console.log(error.name))
+for (let i = 0; i < 3; i++) { await sleep(20); gc() }
+cancel.abort()
+await reading
+`)
+	rig.Equal(t, "the end of the reading", printed, "AbortError")
+}
