@@ -30,3 +30,7 @@ A model that tested the fix found RVB-2: the test failed by chance. It emptied t
 To break that download off is right. The test now writes over the file, and asserts what it did before.
 
 A growing log of 40 MiB came whole through E2B's SDK. A file of 4 MiB whose first bytes a program rewrites every 10 ms was broken off at each try: such a file must be copied first.
+
+## The two cases that were left
+
+A model that tested the clients showed both, and the fix of [CLT-3](CLT-3.md) mends them.

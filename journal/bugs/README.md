@@ -51,6 +51,18 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-101](CLI-101.md): A call of the guest agent that may have run ended with 401, 403 or 404.
 - [CLI-102](CLI-102.md): `exec` gave the status 127 for a command that had run.
 - [CLI-103](CLI-103.md): `actor export` did not warn of a rollback.
+- [CLT-1](CLT-1.md): A cancelled MCP call used up the notice of a crash.
+- [CLT-2](CLT-2.md): On Node 20, an answer that was broken off looked whole.
+- [CLT-3](CLT-3.md): A download mixed two versions of a file that was changed through a mapping.
+- [CLT-4](CLT-4.md): A call raised `state_lost` though it had had its effect.
+- [CLT-5](CLT-5.md): MCP and `exec` reported a command that had run as "connection refused".
+- [CLT-6](CLT-6.md): A session that had made no call deleted the next actor of its id.
+- [CLT-7](CLT-7.md): Python's `wait()` dropped its output when it was cancelled.
+- [CLT-8](CLT-8.md): A command that was cancelled before its first answer ran on.
+- [CLT-9](CLT-9.md): Python's client waited for ever on a connection that had died.
+- [CLT-10](CLT-10.md): Behind nginx with its defaults, commands with input or much output hung.
+- [CLT-11](CLT-11.md): A repeated deletion deleted the next actor or snapshot of that name too.
+- [CLT-12](CLT-12.md): An MCP tool ignored `--wait` if its only router was frozen.
 - [CNX-1](CNX-1.md): An E2B build that failed had replaced the template.
 - [CNX-2](CNX-2.md): Each E2B tag ran the start command again.
 - [CNX-3](CNX-3.md): A deletion of an E2B template that got 409 had deleted its other tags.
@@ -572,6 +584,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPT-2](OPT-2.md): After a restore that lowered the count of rollbacks, `Undid` said that an undone request stood.
 - [OPT-3](OPT-3.md): A retired build was deleted from the store although a rewind needed it.
 - [OPT-4](OPT-4.md): A restore that is killed just before its last write refuses to run again.
+- [OUT-2](OUT-2.md): `torpor mcp` did not end at SIGTERM while a command ran.
 - [PBL-1](PBL-1.md): Two servers could listen on one port.
 - [PBL-2](PBL-2.md): When its endpoint was not found, a node went to Amazon in silence.
 - [PBL-3](PBL-3.md): A watch of a file was not told of some changes to its links.
@@ -582,6 +595,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PBL-9](PBL-9.md): `COPY --chown=1200` gave the group of that account, and not 1200.
 - [PBL-10](PBL-10.md): An E2B build kept `${NAME:-DEFAULT}` and unset names as text.
 - [PBL-8](PBL-8.md): `Secret.fill` threw for a secret that had just been made.
+- [PBR-5](PBR-5.md): In Python, a `run` that was cancelled before its first answer left its command running.
+- [PBR-6](PBR-6.md): Python's blocking client failed once the main thread had ended.
+- [PBR-8](PBR-8.md): In TypeScript, an abort no longer ended the reading of logs after a collection of garbage.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
 - [PRV-1](PRV-1.md): A guest that booted just after its tenant was allowed the privilege did not get it.
 - [PRV-2](PRV-2.md): A file on a mounted bucket stayed empty if an exit had closed it.
@@ -724,6 +740,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-6](STR-6.md): A restored actor never went cold again, and yet needed the bucket to wake.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
 - [SUI-2](SUI-2.md): Four planted bugs were no longer caught.
+- [SUS-7](SUS-7.md): With a token for a prefix, MCP's `delete_snapshot` always failed.
 - [TEN-1](TEN-1.md): One call of 595 bytes ran a node out of memory.
 - [TEN-2](TEN-2.md): An image's very large configuration ran a node out of memory.
 - [TEN-3](TEN-3.md): A step could have the node keep all that it wrote.
@@ -784,3 +801,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USR-5](USR-5.md): A preview never got its app's own key.
 - [USR-6](USR-6.md): A preview could not tell that its visitor used HTTPS.
 - [USR-7](USR-7.md): A watch reported an upload over a file as a creation.
+- [USX-1](USX-1.md): `actor expire` confirmed a later end for an E2B sandbox, which its timeout then deleted.
+- [USX-2](USX-2.md): A creation with a longer `ttl` succeeded, and the actor was deleted at its first.
+- [USX-3](USX-3.md): Ctrl-C did not stop a bash script.
+- [USX-4](USX-4.md): A detached job stood still once somebody had looked at its output and left.
+- [USX-6](USX-6.md): With no `--`, `exec` took its command's flags for its own.
+- [USX-7](USX-7.md): A job's kept output lacked what somebody had seen in passing.
+- [USX-8](USX-8.md): A closed terminal left its shell and its command running.
+- [USX-9](USX-9.md): Under `npm run`, `exec` took one Ctrl-C for two.
+- [USX-10](USX-10.md): `exec --wait-output` ended with 0 when a signal had killed its jobs.
+- [USX-11](USX-11.md): After a timeout, `exec --json` gave no output, and `attach` denied the timeout.
+- [USX-12](USX-12.md): Three slips succeeded, and gave more than was asked for.
+- [USX-13](USX-13.md): In TypeScript, a `wait()` beside a reader of `output()` garbled the stream.
