@@ -314,15 +314,25 @@ func (c *Client) Run(ctx context.Context, cmd Config, stdin io.Reader, stdout, s
 }
 
 // Abandon kills a process that nobody will wait for, even if its context has ended.
-func (p *Process) Abandon() { p.AbandonWith(syscall.SIGKILL) }
+func (p *Process) Abandon() { p.abandon(syscall.SIGKILL, briefWait) }
 
-// AbandonWith is Abandon with another signal.
-func (p *Process) AbandonWith(sig syscall.Signal) {
-	killInBackground(p.ctx, func(ctx context.Context) error { return (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(sig) })
+// AbandonBeforeExit is Abandon with any signal, for a program that may be about to end. So it waits longer.
+func (p *Process) AbandonBeforeExit(sig syscall.Signal) { p.abandon(sig, lastWait) }
+
+func (p *Process) abandon(sig syscall.Signal, patience time.Duration) {
+	killInBackground(p.ctx, patience, func(ctx context.Context) error {
+		return (&Process{PID: p.PID, ctx: ctx, stream: p.stream}).Signal(sig)
+	})
 }
 
-// killInBackground waits only briefly for a kill, which goes on if it is held up, as by a pause. Nobody sees its error.
-func killInBackground(ctx context.Context, kill func(context.Context) error) {
+// These are how long a caller waits for a kill. Both are judgements.
+const (
+	briefWait = 5 * time.Second
+	lastWait  = 30 * time.Second
+)
+
+// killInBackground waits for a kill only for so long. That goes on if it is held up, as by a pause. Nobody sees its error.
+func killInBackground(ctx context.Context, patience time.Duration, kill func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(client.Unheeded(context.WithoutCancel(ctx)), retryLimit)
 	go func() {
 		defer cancel()
@@ -330,6 +340,6 @@ func killInBackground(ctx context.Context, kill func(context.Context) error) {
 	}()
 	select {
 	case <-ctx.Done():
-	case <-time.After(5 * time.Second):
+	case <-time.After(patience):
 	}
 }

@@ -69,7 +69,7 @@ func (c *Client) open(ctx context.Context, path string, message any, timeout tim
 		s.stop()
 		if ctx.Err() != nil && path == startPath { // The command may have started, and nobody would know its pid.
 			kill := jsonRequest("agent.Stream/Release", protocol.Resume{Stream: s.name, Kill: true})
-			killInBackground(ctx, func(ctx context.Context) error { return c.callOnce(ctx, kill, nil) })
+			killInBackground(ctx, briefWait, func(ctx context.Context) error { return c.callOnce(ctx, kill, nil) })
 		}
 		return nil, first, err
 	}

@@ -20,4 +20,4 @@ A client that is cancelled at the start releases its stream with `kill`. The gue
 
 ## Cost
 
-Such a cancellation waits up to 5 s for its kill. In Go and Python the kill then goes on in the background.
+Such a cancellation waits up to 5 s for its kill. The kill then goes on in the background.

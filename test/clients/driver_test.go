@@ -17,7 +17,7 @@ type step struct {
 	Text    string            `json:",omitempty"` // Text is a body, a command, a path to keep or a token.
 	Key     string            `json:",omitempty"`
 	Durable bool              `json:",omitempty"`
-	File    string            `json:",omitempty"` // File is on this machine, and has input or contents, or appears when a call is to be cancelled.
+	File    string            `json:",omitempty"` // File is on this machine, and has input or contents, or appears to cancel a call.
 	Seconds float64           `json:",omitempty"`
 	Env     map[string]string `json:",omitempty"`
 	PID     int               `json:",omitempty"`

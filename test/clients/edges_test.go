@@ -34,7 +34,8 @@ func unusedSession(t *testing.T, u *user, l *links) {
 	if u.language == "go" {
 		return // There no creation or fork gives a session.
 	}
-	made, fork, early := u.id+"-made", u.id+"-fork", u.id+"-early"
+	made := u.id + "-made"
+	fork, early := u.id+"-fork", u.id+"-early"
 	u.do(step{Op: "create", ID: made, Name: template})
 	u.do(step{Op: "fork", Name: fork})
 	replace(t, made)
@@ -166,7 +167,11 @@ func cancelledStart(t *testing.T, u *user, l *links) {
 	l.meanwhile.Store(new(func() { rig.Check(t, os.WriteFile(sign, nil, 0o644)) }))
 	l.plan(t, "/Start", holdAnswer)
 	u.do(step{Op: "run until", Text: endless, File: sign})
-	awaitEndless(t, u.id, false)
+	ended := poll.Until(func() bool {
+		u.do(step{Op: "timers"}) // A slow kill goes on in the background, which in asyncio needs a loop that runs.
+		return !endlessRuns(t, u.id)
+	})
+	rig.Equal(t, "whether the command has ended", ended, true)
 }
 
 func sharedOutput(t *testing.T, u *user, _ *links) {

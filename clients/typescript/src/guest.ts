@@ -11,6 +11,8 @@ const port = '49983'
 // A slow call that always fails also looks like a lost answer, so the repeats are counted.
 const mostRepeats = 10
 const cleanupTime = 5000
+/** A cleanup in the background keeps its program from ending, so it has a bound too. */
+const longestCleanup = 30_000
 
 const codeOfStatus: Record<number, string> = {
   400: 'invalid_argument',
@@ -71,9 +73,10 @@ export class Guest {
     throw unconfirmed(`its answer was lost ${mostRepeats} times`)
   }
 
-  /** Makes a call whose failure nobody could mend, even after an abort. The agent frees what it keeps in the end anyway. */
+  /** Makes a call whose failure nobody could mend, even after an abort. If that is slow, it goes on in the background. */
   async cleanUp(target: string, message: unknown): Promise<void> {
-    await this.send({ ...postJSON(target, message), signal: AbortSignal.timeout(cleanupTime) }).catch(() => {})
+    const signal = AbortSignal.timeout(longestCleanup)
+    await Promise.race([this.send({ ...postJSON(target, message), signal }).catch(() => {}), sleep(cleanupTime, undefined, { ref: false })])
   }
 }
 

@@ -84,7 +84,7 @@ func Run(ctx context.Context, a *agent.Client, cmd agent.Command, tty bool, stdo
 	case errors.Is(err, syscall.EPIPE):
 		_ = p.Signal(syscall.SIGPIPE) // This fails if the command has already ended.
 	case cannotWrite || errors.Is(err, errInput): // As a rule, the terminal has been closed.
-		p.AbandonWith(syscall.SIGHUP)
+		p.AbandonBeforeExit(syscall.SIGHUP)
 	case err == nil && cmd.WaitOutput && status.Exited && status.ExitCode == 0 && passedOn.Load() != 0:
 		// The status is the first process's, and says nothing of the jobs that a signal has ended.
 		status = agent.End{ExitCode: -1, Signal: int(passedOn.Load())}

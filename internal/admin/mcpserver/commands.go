@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -73,7 +74,7 @@ func (t tools) run(ctx context.Context, in runArgs) (commandResult, error) {
 		out, err = collect(p)
 	}
 	if ctx.Err() != nil {
-		p.Abandon()
+		p.AbandonBeforeExit(syscall.SIGKILL)
 	}
 	return out, err
 }
