@@ -124,6 +124,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
+- [FRO-5](FRO-5.md): A front with TLS ended a broken answer cleanly for a client of HTTP/1.0.
+- [FRO-6](FRO-6.md): Behind nginx, a `runCode` that was cut succeeded with a part of its output.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
 - [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.

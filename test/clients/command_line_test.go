@@ -2,6 +2,7 @@ package clients
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -61,19 +62,26 @@ func TestACreationSucceedsOnlyWithTheTTLThatTheActorHas(t *testing.T) {
 	says(t, create+" --ttl 72h", 0, "exists already")
 }
 
-func TestAnExpiryThatASandboxWouldNotReachIsRefused(t *testing.T) {
+type sandbox struct{ SandboxID, EnvdAccessToken string }
+
+// newSandbox makes an E2B sandbox whose timeout is an hour.
+func newSandbox(t *testing.T) (made sandbox) {
 	ctx := rig.Context(t, rig.Patience)
 	key := rig.Header("X-API-Key: e2b_"+cluster.Info().Token, "Content-Type: application/json")
-	var made struct{ SandboxID string }
 	poll.Eventually(t, func() error {
-		body := strings.NewReader(`{"templateID": "base", "timeout": 3600}`)
+		body := strings.NewReader(`{"templateID": "base", "timeout": 3600, "secure": true}`)
 		answer, err := cluster.Client(0).Do(ctx, http.MethodPost, "/sandboxes", key, body)
 		if err == nil && (json.Unmarshal(answer.Body, &made) != nil || made.SandboxID == "") {
 			err = fmt.Errorf("the sandbox was not made: %s", answer.Body)
 		}
 		return err
 	})
-	defer admin().DeleteActor(ctx, made.SandboxID)
+	t.Cleanup(func() { _ = cluster.Client(0).DeleteActor(context.Background(), made.SandboxID) }) // If this fails, its timeout deletes it.
+	return made
+}
+
+func TestAnExpiryThatASandboxWouldNotReachIsRefused(t *testing.T) {
+	made := newSandbox(t)
 	expire := "actor expire " + made.SandboxID
 	says(t, expire+" never", 1, "setTimeout")
 	says(t, expire+" 72h", 1, "setTimeout")

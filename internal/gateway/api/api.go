@@ -234,7 +234,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if id := e2b.Addressee(r); id != "" {
 			listener.ConnOf(r).SetActor(id)
 		}
-		s.e2b.ServeHTTP(w, r)
+		markWhole := beginStream(r)
+		s.e2b.ServeHTTP(w, r) // If the answer breaks off, this panics.
+		markWhole()
 		return
 	}
 	// The probes and the dashboard need no token, so nothing that their clients do may hold up the others.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/gateway/httpx"
-	"github.com/torpor-dev/torpor/internal/gateway/listener"
 	"github.com/torpor-dev/torpor/internal/support/wait"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog/gather"
@@ -81,9 +80,6 @@ func (s *server) getLogs(w http.ResponseWriter, r *http.Request) error {
 			return nil
 		}
 		if err != nil || r.Context().Err() != nil {
-			if !r.ProtoAtLeast(1, 1) {
-				listener.ConnOf(r).Reset() // TLS would announce a clean close.
-			}
 			panic(http.ErrAbortHandler) // Only the actor's deletion is a clean end.
 		}
 	}

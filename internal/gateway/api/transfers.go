@@ -98,7 +98,6 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err != nil && sent.begun {
 		s.Log.Warn("broke off an export", "actor", req.ID, "error", err)
-		listener.ConnOf(r).Reset()
 		panic(http.ErrAbortHandler) // The client must not take a part for the whole.
 	}
 	markWhole()

@@ -1,10 +1,12 @@
 package listener
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -81,5 +83,35 @@ func TestOnlyChunksThatAreBrokenOffEndInWhatIsNoChunk(t *testing.T) {
 		if _, body, _ := strings.Cut(string(all), "\r\n\r\n"); body != want || want == "" && len(all) > 0 {
 			t.Errorf("%s gave %q, want the body %q", path, all, want)
 		}
+	}
+}
+
+func TestACloseThatIsToBeAResetIsNotAnnouncedThroughTLS(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	wasRead := make(chan struct{})
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ConnOf(r).ResetOnClose(true)
+		_ = http.NewResponseController(w).Flush()
+		<-wasRead
+		panic(http.ErrAbortHandler)
+	})}
+	front, err := Listen(t.Context(), "127.0.0.1:0", server)
+	if err != nil {
+		t.Fatal(err)
+	}
+	front.TLS = &tls.Config{Certificates: certified.TLS.Certificates}
+	defer server.Close()
+	go server.Serve(front)
+	conn, err := tls.Dial("tcp", front.Addr().String(), certified.Client().Transport.(*http.Transport).TLSClientConfig)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
+	_, _ = conn.Read(make([]byte, 1))
+	close(wasRead)
+	if all, err := io.ReadAll(conn); err == nil {
+		t.Errorf("the answer has ended cleanly after %q", all)
 	}
 }

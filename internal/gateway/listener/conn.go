@@ -56,6 +56,7 @@ type Conn struct {
 	answerWritten atomic.Bool
 	// chunksBrokenOff is set once the handler has aborted an answer that has no length.
 	chunksBrokenOff atomic.Bool
+	resetOnClose    atomic.Bool
 
 	// ahead has the byte that readPlain has taken from TLS before the server asked for it. Only one read runs at a time.
 	ahead []byte
@@ -272,18 +273,22 @@ func (c *Conn) Close() error {
 	c.listener.conns.Delete(c)
 	c.endCharge()
 	c.socket.closing.Store(true)
+	if c.resetOnClose.Load() {
+		c.socket.Close() // This comes first, so that TLS cannot announce a clean close.
+	}
 	return c.Conn.Close()
 }
 
 // Reset closes the connection in a way that the client cannot take for the end of an answer.
 func (c *Conn) Reset() {
-	_ = c.socket.SetLinger(0)
-	c.socket.Close() // This comes first, so that TLS cannot announce a clean close.
+	c.chunksBrokenOff.Store(false) // A reset must not wait for a write.
+	c.ResetOnClose(true)
 	c.Close()
 }
 
 // ResetOnClose says whether any close of the connection is a reset, even the one that follows the death of this process.
 func (c *Conn) ResetOnClose(on bool) {
+	c.resetOnClose.Store(on)
 	seconds := -1
 	if on {
 		seconds = 0
