@@ -40,6 +40,8 @@ type copier struct {
 	reread bool
 	// noteFlaw, if set, is called before the target is given a damaged pack, or is left with one.
 	noteFlaw func(context.Context, actor.PackID) error
+	// needsDisk has the copy fail if the source's disk gives no byte of a pack, as one does that is away.
+	needsDisk bool
 
 	turns   chan struct{} // turns has a value for each pack that is in RAM.
 	flights singleflight.Group
@@ -52,6 +54,8 @@ type copier struct {
 	// verdicts has an entry for each pack that has been read. It is nil, or else the damage that no sound copy could mend.
 	verdicts map[actor.PackID]error
 	damaged  map[string]error
+	// hasGuessed is set once some damage is only a read that the disk has kept failing. See givingUp.
+	hasGuessed bool
 }
 
 func newCopier(from, to store.Store, key *pack.Key, p *Progress) *copier {
@@ -202,6 +206,10 @@ func (c *copier) keepDamaged(ctx context.Context, id actor.PackID, listed bool, 
 	// An object is sealed as a whole, so no part of it is of use.
 	if !listed && !store.IsObject(id) && errors.Is(loss, actor.ErrDamaged) {
 		data, err = salvage(ctx, c.from, id)
+		isBlank := !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
+		if err == nil && isBlank && c.needsDisk && errors.Is(loss, store.ErrUnreadable) {
+			return fmt.Errorf("no part of pack %s can be read: %w", id, errDiskAway)
+		}
 	}
 	if c.noteFlaw != nil && (listed || data != nil) {
 		err = c.noteFlaw(ctx, id)
@@ -251,6 +259,7 @@ func (c *copier) noteDamage(what string, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.damaged[what] = err
+	c.hasGuessed = c.hasGuessed || errors.Is(err, store.ErrUnreadable)
 }
 
 // takeDamagedFallbacks returns a Summary.LeftOut for some checkpoints. Those fallbacks then no longer count as damage.

@@ -128,6 +128,7 @@ func tidy(ctx context.Context, remove func(context.Context) error) {
 }
 
 // prepare sees that a destination is this cluster's, and that the cluster's present secret opens it, and no earlier one.
+// Only a drill leaves that to the others whose destination it is.
 func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination, err error) {
 	d.Store = spared{to}
 	if d.Key, err = datakey.Load(ctx, from.Store, from.Keys); err != nil {
@@ -146,10 +147,27 @@ func prepare(ctx context.Context, from Source, to store.Scanner) (d Destination,
 	if slices.ContainsFunc(earlier, func(o store.Object) bool { return o.DataKeyID() != wrapping.DataKeyID() }) {
 		return d, errors.New("it holds the backups of another cluster: give each cluster a folder or a prefix of its own")
 	}
+	restored, err := from.Registry.Restored(ctx)
+	if err != nil {
+		return d, err
+	}
+	if restored.Held && len(earlier) > 0 && !d.hasOnlyLine(ctx, restored.Name) {
+		if _, err := datakey.LoadEarlier(ctx, d.Store, from.Keys); err != nil {
+			return d, fmt.Errorf("a restored cluster that is not released cannot change which secret opens others' backups, "+
+				"so give it a folder or a prefix of its own: %w", err)
+		}
+		return d, store.MarkFormat(ctx, to)
+	}
 	if err := errors.Join(store.MarkFormat(ctx, to), d.keepTwice(ctx, from.Store, wrapping.ID())); err != nil {
 		return d, err
 	}
 	return d, d.delete(ctx, packsHolding(earlier))
+}
+
+// hasOnlyLine reports whether a destination is known to have backups of one Line, and of no other.
+func (d Destination) hasOnlyLine(ctx context.Context, line string) bool {
+	all, err := d.List(ctx)
+	return err == nil && len(all) > 0 && !slices.ContainsFunc(all, func(s Summary) bool { return s.Line() != line })
 }
 
 // stockOf lists the packs and objects that a folder or a bucket has. Each is false.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
 
 	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
@@ -25,6 +26,31 @@ func hashOf(id actor.PackID) uint64 {
 
 func (d Destination) noteFlaw(ctx context.Context, id actor.PackID) error {
 	return patiently(ctx, func() error { return d.put(ctx, flawOf(id), nil) })
+}
+
+var errDiskAway = errors.New("try again once its disk is back, or else grow by a backup and a restore")
+
+// fill calls copyAll, which gives c all that a new store is to have, and returns the damage. Nothing mends that store afterwards.
+// So what the source's disk has kept failing is copied once more at the end, when a disk that was only away may be back.
+//
+// Preconditions: no other call of c is in progress.
+func (c *copier) fill(ctx context.Context, copyAll func() (damaged []string, _ error)) ([]string, error) {
+	pass := func() (_ []string, err error) {
+		// An earlier pass or call may have left a damaged pack, and a folder or a bucket would refuse the sound one.
+		if single, ok := c.to.(store.Scanner); ok {
+			c.reread = true
+			if c.has, err = stockOf(ctx, single); err != nil {
+				return nil, err
+			}
+		}
+		return copyAll()
+	}
+	damaged, err := pass()
+	if err != nil || !c.hasGuessed {
+		return damaged, err
+	}
+	maps.DeleteFunc(c.verdicts, func(_ actor.PackID, verdict error) bool { return errors.Is(verdict, store.ErrUnreadable) })
+	return pass()
 }
 
 // salvageBlock is what a bad sector costs a file.

@@ -60,14 +60,7 @@ func (d Destination) Restore(ctx context.Context, s Summary, to store.ObjectStor
 		return nil, err
 	}
 	c := newCopier(d.Store, to, d.Key, p)
-	// An interrupted call may have left a damaged pack that has been mended since, and a folder or a bucket would refuse the sound one.
-	if single, ok := to.(store.Scanner); ok {
-		c.reread = true
-		if c.has, err = stockOf(ctx, single); err != nil {
-			return nil, err
-		}
-	}
-	if damaged, err = d.copyOut(ctx, s, c); err != nil {
+	if damaged, err = c.fill(ctx, func() ([]string, error) { return d.copyOut(ctx, s, c) }); err != nil {
 		return nil, err
 	}
 	if len(damaged) > 0 {
@@ -204,13 +197,18 @@ func Move(ctx context.Context, from store.Scanner, to store.ObjectStore, keys *t
 		packs = append(packs, id)
 		return nil
 	})
-	c := newCopier(from, to, key, p)
-	if err == nil {
-		err = errors.Join(c.copyPacks(ctx, "a checkpoint", packs), c.copyBuilds(ctx, from))
+	if err != nil {
+		return nil, err
 	}
+	c := newCopier(from, to, key, p)
+	c.needsDisk = true // A growth cannot be repeated once it is complete.
+	damaged, err = c.fill(ctx, func() ([]string, error) {
+		err := errors.Join(c.copyPacks(ctx, "a checkpoint", packs), c.copyBuilds(ctx, from))
+		return c.takeDamage(), err
+	})
 	if err != nil {
 		return nil, err
 	}
 	s := Summary{Cluster: found.Cluster, Generation: found.Generation, Revision: found.Revision}
-	return c.takeDamage(), c.complete(ctx, from, to, keys, s, found.Each)
+	return damaged, c.complete(ctx, from, to, keys, s, found.Each)
 }

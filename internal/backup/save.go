@@ -106,26 +106,30 @@ func saveInTurn(ctx context.Context, ids []actor.ID, save func(actor.ID)) {
 	})
 }
 
-// checkNoRollback returns an error if an actor's count of rollbacks has risen. A save succeeds then too, with nothing left to save.
-func checkNoRollback(ctx context.Context, reg *registry.Registry, id actor.ID, before uint64) error {
+// checkNoRollback returns an error if an actor has been rolled back unasked. A save succeeds then too, with nothing left to save.
+func checkNoRollback(ctx context.Context, reg *registry.Registry, id actor.ID, before registry.RollbackMark) error {
 	rec, _, err := reg.Serving().Get(ctx, id)
-	if err == nil && rec.Rollbacks > before {
+	if err != nil {
+		return err
+	}
+	unasked, err := reg.Actors().RolledBackUnasked(ctx, before, rec)
+	if unasked {
 		return errors.New("it was rolled back while the backup waited for its save")
 	}
 	return err
 }
 
-// listHeld returns the actors that each node holds, and their counts of rollbacks.
-func listHeld(ctx context.Context, reg *registry.Registry) (map[string][]actor.ID, map[actor.ID]uint64, error) {
+// listHeld returns the actors that each node holds, and their rollbacks so far.
+func listHeld(ctx context.Context, reg *registry.Registry) (map[string][]actor.ID, map[actor.ID]registry.RollbackMark, error) {
 	byNode := map[string][]actor.ID{}
-	rollbacks := map[actor.ID]uint64{}
+	rollbacks := map[actor.ID]registry.RollbackMark{}
 	for after := actor.ID(""); ; {
 		recs, more, err := reg.Actors().List(ctx, after, recordsPerPage)
 		for _, rec := range recs {
 			after = rec.ID
 			if rec.Held() {
 				byNode[rec.Holder.Node] = append(byNode[rec.Holder.Node], rec.ID)
-				rollbacks[rec.ID] = rec.Rollbacks
+				rollbacks[rec.ID] = registry.MarkRollbacks(rec)
 			}
 		}
 		if err != nil || !more {

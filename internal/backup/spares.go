@@ -77,23 +77,31 @@ func (s spared) Objects(ctx context.Context) ([]store.Object, error) {
 func (d Destination) keepTwice(ctx context.Context, from store.Store, id actor.PackID) error {
 	check := func(data []byte) error { return d.Key.CheckWhole(id, data, store.IsObject(id)) }
 	st := d.Store.Scanner
-	keep := func(name actor.PackID) error {
-		_, err := st.Read(ctx, name, 0, -1, check)
-		if !isLost(givingUp(err)) {
+	read := func(ctx context.Context, st store.Store, name actor.PackID) (data []byte, err error) {
+		err = patiently(ctx, func() error {
+			data, err = st.Read(ctx, name, 0, -1, check)
 			return err
-		}
-		isDamaged := !errors.Is(err, store.ErrNotFound)
-		data, err := from.Read(ctx, id, 0, -1, check)
-		if err == nil && isDamaged {
-			_, err = st.Delete(ctx, name)
-		}
-		if err != nil {
-			return err
-		}
-		return st.Put(ctx, name, data)
+		})
+		return data, err
 	}
 	spare, _ := spareOf(id)
 	return inParallel(ctx, []actor.PackID{id, spare}, 1, func(ctx context.Context, name actor.PackID) error {
-		return patiently(ctx, func() error { return keep(name) })
+		_, err := read(ctx, st, name)
+		if !isLost(err) {
+			return err
+		}
+		isDamaged := !errors.Is(err, store.ErrNotFound)
+		data, err := read(ctx, from, id)
+		if err != nil {
+			return err
+		}
+		return patiently(ctx, func() error {
+			if isDamaged {
+				if _, err := st.Delete(ctx, name); err != nil {
+					return err
+				}
+			}
+			return st.Put(ctx, name, data)
+		})
 	})
 }

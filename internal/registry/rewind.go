@@ -81,6 +81,39 @@ func (as Actors) HasRebooted(ctx context.Context, rec actor.Record, key uint64) 
 	return false, nil
 }
 
+// RollbackMark is how far an actor's rollbacks had come at some moment.
+type RollbackMark struct {
+	count       uint64
+	hasRebooted bool
+}
+
+// MarkRollbacks returns the mark of a record.
+func MarkRollbacks(rec actor.Record) RollbackMark {
+	return RollbackMark{rec.Rollbacks, rec.LastReboot != 0}
+}
+
+// RolledBackUnasked reports whether an actor has had a rollback between a mark and rec that was no reboot, rebase or rewind.
+func (as Actors) RolledBackUnasked(ctx context.Context, since RollbackMark, rec actor.Record) (bool, error) {
+	if rec.Rollbacks <= since.count {
+		return false, nil
+	}
+	resp, err := as.r.Read(ctx, kv.GetSpan(schema.RebootsOf(rec.UID)))
+	if err != nil {
+		return false, err
+	}
+	// Each reboot but an actor's first files the key of the one before it, with its own count of rollbacks.
+	var asked uint64
+	if !since.hasRebooted && rec.LastReboot != 0 {
+		asked++
+	}
+	for _, kept := range kv.All(resp, 0) {
+		if count := string(kept.Value); schema.BigEndian(since.count) < count && count <= schema.BigEndian(rec.Rollbacks) {
+			asked++
+		}
+	}
+	return rec.Rollbacks > since.count+asked, nil
+}
+
 // PlanRewind returns the rewind to one of an actor's snapshots, with no key. Its checkpoint is kept, even if the snapshot is deleted,
 // until release is called or the actor's count of rollbacks changes. So the rewind must expect rec.Rollbacks.
 // Any other template that it needs cannot be deleted meanwhile, since the guest is killed before the commit.

@@ -42,3 +42,30 @@ func TestARestoreTakesItsSecretFromAPipe(t *testing.T) {
 	rig.Check(t, exec.CommandContext(t.Context(), "sh", "-c", script, rig.Program, s.secret(), dest, dir).Run())
 	rig.Equal(t, "the admin's token", start(t, dir, 1).api.Token, s.api.Token)
 }
+
+func TestADrillsBackupCannotChangeWhichSecretOpensTheOriginals(t *testing.T) {
+	t.Parallel()
+	s := start(t, rig.TempDir(t), 1)
+	dest, own := rig.TempDir(t), rig.TempDir(t)
+	s.torpor("backup", "create", dest, "--dir", s.Dir())
+	drill := s.restore(dest, 1)
+	drill.torpor("backup", "create", own, "--dir", drill.Dir())
+	changeSecret := func(of site) site {
+		rig.Check(t, of.Stop())
+		of.torpor("secret", "change", "--dir", of.Dir())
+		return start(t, of.Dir(), 1)
+	}
+
+	drill = changeSecret(drill)
+	drill.torpor("backup", "create", dest, "--dir", drill.Dir())
+	s.torpor("backup", "check", dest, "--secret-file", s.secret())
+	s.torpor("backup", "check", dest, "--secret-file", drill.secret())
+	drill.torpor("backup", "create", own, "--dir", drill.Dir())
+	s.refuses("another join secret", "backup", "list", own, "--secret-file", s.secret())
+
+	s = changeSecret(s)
+	s.torpor("backup", "create", dest, "--dir", s.Dir())
+	drill.refuses("a prefix of its own", "backup", "create", dest, "--dir", drill.Dir())
+	s.refuses("another join secret", "backup", "list", dest, "--secret-file", drill.secret())
+	s.torpor("backup", "check", dest, "--secret-file", s.secret())
+}
