@@ -18,7 +18,7 @@ const markFormatTimeout = 5 * time.Second
 
 const olderNodePoll = 250 * time.Millisecond
 
-// askFormatTimeout is how long a process has to say which format its program has. It is a judgement.
+// askFormatTimeout is how long a list of the members waits for a process to say which format its program has. It is a judgement.
 const askFormatTimeout = 2 * time.Second
 
 // agreeOnFormat learns the cluster's format, or raises it, and records it in the store before the node saves anything in it.
@@ -70,39 +70,40 @@ func (d *daemon) markStoreFormat(ctx context.Context) {
 	}
 }
 
-// membersWithFormats is membersAndStore, and also asks each process that answers for its program's format.
-func (d *daemon) membersWithFormats(ctx context.Context) ([]actor.Member, error) {
-	members, err := d.membersAndStore(ctx)
+// askFormats asks each member that pick accepts for its program's format. One that does not say in time counts as behind.
+func (d *daemon) askFormats(ctx context.Context, members []actor.Member, timeout time.Duration, pick func(actor.Member) bool) {
 	var asking errgroup.Group
 	asking.SetLimit(512)
 	for i, m := range members {
-		if m.State != "down" && !m.IsWholeStore() {
+		if pick(m) && !m.IsWholeStore() {
 			asking.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, askFormatTimeout)
+				ctx, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
-				members[i].Format, _ = d.Keys.FormatAt(ctx, m.Addr) // One that does not say counts as behind.
+				members[i].Format, _ = d.Keys.FormatAt(ctx, m.Addr)
 				return nil
 			})
 		}
 	}
 	_ = asking.Wait()
-	return members, err
 }
 
-// membersAndRouters is membersWithFormats, with the lone routers that it can learn of.
+// membersAndRouters is membersAndStore, with the format of each process that answers, and the lone routers that it can learn of.
 func (d *daemon) membersAndRouters(ctx context.Context) ([]actor.Member, error) {
 	routers := make(chan []actor.Member, 1)
 	go func() {
-		known, _ := d.loneRouters(ctx) // A node that does not answer is listed as down.
+		known, _ := d.loneRouters(ctx, askFormatTimeout) // A node that does not answer is listed as down.
 		routers <- known
 	}()
-	members, err := d.membersWithFormats(ctx)
+	members, err := d.membersAndStore(ctx)
+	d.askFormats(ctx, members, askFormatTimeout, func(m actor.Member) bool { return m.State != "down" })
 	return append(members, <-routers...), err
 }
 
 // finishUpgrade raises the cluster's format to that of its programs, if they all have the same.
+//
+// Preconditions: ctx has a deadline.
 func (d *daemon) finishUpgrade(ctx context.Context) error {
-	members, err := d.membersWithFormats(ctx)
+	members, err := d.membersAndStore(ctx)
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,11 @@ func (d *daemon) finishUpgrade(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	routers, unheard := d.loneRouters(ctx)
+	// A process that is listed as down may only be slow, so each has most of the caller's time. The rest is for the answer.
+	deadline, _ := ctx.Deadline()
+	lastAsk := deadline.Add(-time.Until(deadline) / 4)
+	d.askFormats(ctx, members, time.Until(lastAsk), func(m actor.Member) bool { return m.Addr != "" })
+	routers, unheard := d.loneRouters(ctx, time.Until(lastAsk))
 	newest, behind := actor.Behind(slices.Concat(members, missing, routers))
 	if len(behind) > 0 {
 		return actor.Errorf(actor.Conflict, "every process must first run a Torpor of format %d: %s", newest, strings.Join(behind, "; "))

@@ -14,6 +14,7 @@ import (
 	"github.com/torpor-dev/torpor/internal/gateway/api"
 	"github.com/torpor-dev/torpor/internal/node/peer"
 	"github.com/torpor-dev/torpor/internal/registry"
+	"github.com/torpor-dev/torpor/internal/registry/kv"
 	"github.com/torpor-dev/torpor/internal/router"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint"
 	"github.com/torpor-dev/torpor/internal/storage/datakey"
@@ -72,6 +73,7 @@ func RunRouter(ctx context.Context, cfg Config, s Succession) (err error) {
 		r.startStore,
 		r.joinTiers,
 		r.readDataKey,
+		r.awaitNodesFormat,
 		r.followCatalog,
 		r.startSecrets,
 		r.watchTenants,
@@ -108,6 +110,20 @@ func wrap(action string, err error) error {
 	return fmt.Errorf("%s: %w", action, err)
 }
 
+// awaitNodesFormat returns once the cluster has a format that this program can write. Only a node raises it.
+func (r *loneRouter) awaitNodesFormat(ctx context.Context) error {
+	for told := false; ; told = true {
+		err := r.registry.CheckSameFormat(ctx)
+		if !errors.Is(err, kv.ErrEarlierFormat) {
+			return err
+		}
+		if !told {
+			r.Log.Warn("this router waits until a node of its format has started", "error", err)
+		}
+		_ = wait.Sleep(ctx, olderNodePoll) // If ctx has ended, the next try fails.
+	}
+}
+
 // followCatalog makes sure that the registry is not old, now and whenever it has been out of touch.
 func (r *loneRouter) followCatalog(ctx context.Context) error {
 	w := r.newCatalogWriter()
@@ -122,8 +138,7 @@ func (r *loneRouter) followCatalog(ctx context.Context) error {
 			r.registry.Disown(err)
 		}
 	})
-	_, err := r.registry.Format(ctx)
-	return err
+	return r.registry.CheckFormat(ctx) // The registry is now known not to be old.
 }
 
 // startEngine makes an engine that only reads. A fork of a sleeping actor needs one.

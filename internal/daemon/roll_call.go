@@ -59,8 +59,8 @@ func (c *rollCall) list(bool) (routers []actor.Member, _ error) {
 }
 
 // withRollKeepers calls ask for the first live node and for the last, at once.
-func (d *daemon) withRollKeepers(ctx context.Context, ask func(ctx context.Context, i int, addr string)) {
-	ctx, cancel := context.WithTimeout(ctx, askFormatTimeout)
+func (d *daemon) withRollKeepers(ctx context.Context, timeout time.Duration, ask func(ctx context.Context, i int, addr string)) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	if nodes := d.router.Nodes(); len(nodes) > 0 {
@@ -72,10 +72,10 @@ func (d *daemon) withRollKeepers(ctx context.Context, ask func(ctx context.Conte
 }
 
 // loneRouters returns those that are known to run. With an error, some may be left out.
-func (d *daemon) loneRouters(ctx context.Context) ([]actor.Member, error) {
+func (d *daemon) loneRouters(ctx context.Context, timeout time.Duration) ([]actor.Member, error) {
 	var lists [2][]actor.Member
 	var errs [2]error
-	d.withRollKeepers(ctx, func(ctx context.Context, i int, addr string) {
+	d.withRollKeepers(ctx, timeout, func(ctx context.Context, i int, addr string) {
 		lists[i], errs[i] = peer.RoutersQuestion.Ask(ctx, d.dialer, addr, true)
 	})
 	routers := slices.Concat(lists[:]...)
@@ -88,7 +88,7 @@ func (r *loneRouter) keepAnnouncing(ctx context.Context) {
 	self := actor.Member{Role: "router", Name: fmt.Sprintf("%s/%d", r.ownName, os.Getpid()), Addr: r.Listen, State: "serving"}
 	self.Format = actor.Format
 	announce := func() {
-		r.withRollKeepers(r.lifetime, func(ctx context.Context, _ int, addr string) {
+		r.withRollKeepers(r.lifetime, askFormatTimeout, func(ctx context.Context, _ int, addr string) {
 			_, _ = peer.RouterNotice.Ask(ctx, r.dialer, addr, self) // The next one may get through.
 		})
 	}

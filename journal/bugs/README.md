@@ -585,6 +585,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPN-1](OPN-1.md): A rebased E2B sandbox that had `envs` ran its commands in the old template's folder.
 - [OPN-3](OPN-3.md): A tenant that was never allowed the privilege got a guest that had booted with it.
 - [OPN-4](OPN-4.md): An actor that was created privileged could not mount once it was back as it was created.
+- [OPN-6](OPN-6.md): A lone router served in a cluster whose format it could not write.
 - [OPN-7](OPN-7.md): A rewind to a snapshot from before format 10 gave a rebased actor the wrong template.
 - [OPN-2](OPN-2.md): After a rewind, a running E2B sandbox stood still.
 - [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
@@ -835,7 +836,12 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
 - [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
+- [UPG-2](UPG-2.md): A client's own reboot made a backup exit with 1.
 - [UPG-3](UPG-3.md): Tidying destroyed a sleeper if the bucket dropped one put.
+- [UPG-4](UPG-4.md): The backup of a drill whose secret was changed locked the original out.
+- [UPG-6](UPG-6.md): After a passing read error, a prune deleted a backup that it was to keep.
+- [UPG-7](UPG-7.md): A read error during a growth put zeros in place of sound packs.
+- [EAS-7](EAS-7.md): A process that was slow for a moment failed `upgrade finish`.
 - [UPG-5](UPG-5.md): A restore marked its store with the previous format.
 - [USE-1](USE-1.md): `exec` said that a command which had run was not delivered.
 - [USE-2](USE-2.md): A new `Session` hid a rollback from its retrying client.

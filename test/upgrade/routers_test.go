@@ -60,7 +60,7 @@ func TestALoneRouterServesAllThatANodeDoes(t *testing.T) {
 	c.ok("POST", guest("a", "/two"), "", nil)
 	c.torpor("actor", "pause", "a", "--wait", "2m")
 	c.torpor("actor", "fork", "a", "b", "--wait", "2m") // The router reads the ledger, since a timer is near.
-	rig.Equal(t, "the fork", strings.Contains(c.notes("b"), "two"), true)
+	rig.Equal(t, "the fork", strings.Contains(c.notes("b"), "two") && strings.HasPrefix(c.notes("b"), "one"), true)
 	c.torpor("actor", "rewind", "a", "then", "--wait", "2m")
 	c.call("DELETE", "/v1/actors/a/timers/soon", "") // On a slow machine it has fired.
 	file := filepath.Join(t.TempDir(), "a")
@@ -69,10 +69,7 @@ func TestALoneRouterServesAllThatANodeDoes(t *testing.T) {
 	rig.Equal(t, "the import of the rewound actor", c.notes("c"), c.notes("a"))
 	rig.Equal(t, "whether the rewind undid a note", strings.Contains(c.notes("c"), "two"), false)
 	for _, command := range []string{"status", "ready --nodes 2 --wait 2m", "upgrade finish", "actor logs a", "actor timeline a"} {
-		poll.Eventually(t, func() error { // A process has 2 s to say its format.
-			_, err := c.try(rig.Program, "", strings.Fields(command)...)
-			return err
-		})
+		c.torpor(strings.Fields(command)...)
 	}
 	poll.Eventually(t, func() error {
 		overview, err := c.Client(0).Overview(ctx)
@@ -107,6 +104,21 @@ func TestALoneRouterServesAllThatANodeDoes(t *testing.T) {
 	rig.Check(t, c.Signal("node-2", syscall.SIGKILL))
 	poll.Eventually(t, func() error { return c.call("POST", guest("c", "/log"), "").Err() })
 	rig.Equal(t, "the actor of a killed node", c.notes("c"), want)
+}
+
+func TestAnUpgradeIsFinishedThoughAProcessIsSlow(t *testing.T) {
+	t.Parallel()
+	c := startWithRouters(t, 2, 1)
+	rig.Check(t, c.Signal("node-2", syscall.SIGSTOP))
+	var thawing sync.WaitGroup
+	defer thawing.Wait()
+	thawing.Go(func() {
+		time.Sleep(5 * time.Second) // This is the fault.
+		if err := c.Signal("node-2", syscall.SIGCONT); err != nil {
+			t.Error(err)
+		}
+	})
+	c.torpor("upgrade", "finish", "--wait", "2m")
 }
 
 // checkFrozenNodeIsPassedOver makes calls that need a node. Each picks one at random, and waits for less than half a lease.

@@ -26,12 +26,15 @@ func (r *Client) CheckFormat(ctx context.Context) error {
 	return err
 }
 
-// CheckSameFormat is CheckFormat, and also refuses a cluster whose format this program cannot write.
+// ErrEarlierFormat means that this program cannot write the cluster's format.
+var ErrEarlierFormat = fmt.Errorf("no node of this Torpor's format, %d, has run in the cluster: use the torpor that its nodes run, "+
+	"or start them with this one", actor.Format)
+
+// CheckSameFormat is CheckFormat, and may also return ErrEarlierFormat.
 func (r *Client) CheckSameFormat(ctx context.Context) error {
 	format, err := r.Format(ctx)
 	if err == nil && format < actor.PreviousFormat {
-		return fmt.Errorf("no node of this Torpor's format, %d, has run in the cluster: use the torpor that its nodes run, "+
-			"or start them with this one", actor.Format)
+		return ErrEarlierFormat
 	}
 	return err
 }
