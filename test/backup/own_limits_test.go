@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,44 +73,37 @@ func TestARebasesSnapshotIsOnlyForTokensThatAllowItsActor(t *testing.T) {
 	rig.Check(t, owner.api.DeleteTemplate(ctx, withSecret.Snapshot))
 }
 
+func (s site) packsOfOwner(uid string) []string {
+	isOthers := func(file string) bool { return !strings.Contains(file, uid) }
+	return slices.DeleteFunc(packsIn(s.t, s.Info().StoreDirs()[0]), isOthers)
+}
+
+// ownerOfPacks returns the uid of an actor that has been saved.
+func (s site) ownerOfPacks(id string) string {
+	s.t.Helper()
+	uid := s.show(id).UID
+	rig.Equal(s.t, "whether "+id+" has a uid and packs", uid != "" && len(s.packsOfOwner(uid)) > 0, true)
+	return uid
+}
+
 func TestARebasedForkComesBackWholeAndLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
 	s := start(t, "", 1, "--hurry")
 	old := s.edition("old")
-	packsOf := func() map[string]bool {
-		found := map[string]bool{}
-		for _, file := range packsIn(t, s.Info().StoreDirs()[0]) {
-			found[file] = true
-		}
-		return found
-	}
-	awaitGone := func(what string, packs map[string]bool) {
+	// awaitGone waits until the store has no pack of an owner's.
+	awaitGone := func(uid string) {
 		soon.Eventually(t, func() error {
-			for file := range packsOf() {
-				if packs[file] {
-					return fmt.Errorf("%s has left %s", what, file)
-				}
+			if left := s.packsOfOwner(uid); len(left) > 0 {
+				return fmt.Errorf("packs are left: %v", left)
 			}
 			return nil
 		})
 	}
-	// written returns the packs that do has added.
-	written := func(do func()) map[string]bool {
-		before := packsOf()
-		do()
-		added := packsOf()
-		for file := range before {
-			delete(added, file)
-		}
-		return added
-	}
 	const digest = "sha256sum /data"
-	var sum string
-	sources := written(func() {
-		rig.Check(t, s.api.CreateActor(t.Context(), "source", old))
-		sum = s.ask("source", "sh", "head -c 9000000 /dev/urandom >/data; "+digest).Output
-		s.torpor("actor", "pause", "source", "--wait", "3m")
-	})
+	rig.Check(t, s.api.CreateActor(t.Context(), "source", old))
+	sum := s.ask("source", "sh", "head -c 9000000 /dev/urandom >/data; "+digest).Output
+	s.torpor("actor", "pause", "source", "--wait", "3m")
+	source := s.ownerOfPacks("source")
 	s.torpor("actor", "fork", "source", "fork", "--wait", "3m")
 	s.torpor("actor", "delete", "source")
 	s.note("fork", "one")
@@ -118,16 +112,19 @@ func TestARebasedForkComesBackWholeAndLeavesNothingBehind(t *testing.T) {
 	rig.Check(t, err)
 	s.torpor("actor", "rewind", "fork", rebased.Snapshot, "--wait", "3m")
 	s.torpor("template", "delete", rebased.Snapshot)
-	later := written(func() { s.edition("later") })
-	s.torpor("template", "delete", "later")
-	awaitGone("a template that was deleted after the snapshot", later)
+	rig.Check(t, s.api.CreateActor(t.Context(), "later", "probe")) // The collector comes to this one's note after the snapshot's.
+	s.note("later", "one")
+	s.torpor("actor", "pause", "later", "--wait", "3m")
+	later := s.ownerOfPacks("later")
+	s.torpor("actor", "delete", "later")
+	awaitGone(later)
 	s.torpor("store", "check", "--dir", s.Dir())
 	rig.Equal(t, "the file that the fork has inherited", s.ask("fork", "sh", digest).Output, sum)
 
 	rebased, err = s.api.Rebase(t.Context(), "fork", "probe", "/tmp")
 	rig.Check(t, err)
 	s.torpor("template", "delete", rebased.Snapshot)
-	awaitGone("the source", sources)
+	awaitGone(source)
 	s.torpor("store", "check", "--dir", s.Dir())
 	rig.Equal(t, "the fork's notes", s.filed("fork"), "one")
 }

@@ -28,9 +28,18 @@ class Handler(http.server.BaseHTTPRequestHandler):
 http.server.HTTPServer(("", 8080), Handler).serve_forever()
 `
 
+// patient has every call wait for rig.Patience.
+type patient struct{ http.RoundTripper }
+
+func (p patient) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Set("Torpor-Wait", rig.Patience.String())
+	return p.RoundTripper.RoundTrip(r)
+}
+
 func TestEveryCopyOfANewActorHasBootedWithItsOwnPrivilege(t *testing.T) {
 	t.Parallel()
 	r, ctx := newRights(t), t.Context()
+	r.admin.HTTP.Transport = patient{r.admin.HTTP.Transport}
 	for id, c := range map[string]struct {
 		limits client.Limits
 		want   string
