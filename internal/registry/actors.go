@@ -103,6 +103,9 @@ func (as Actors) register(ctx context.Context, id actor.ID, template string, l a
 			return actor.Record{}, false, err
 		}
 		rec = newRecord(id, t, decodeFloor(kv.One(resp, 3)))
+		if l.TTL != 0 {
+			l.Expires = time.Now().Add(l.TTL).UTC().Truncate(time.Millisecond)
+		}
 		ops, err := with(t, &rec)
 		if err == nil {
 			err = accounts.checkCeiling(ctx, rec, t)
@@ -146,6 +149,7 @@ func (as Actors) writeCreation(ctx context.Context, accounts Accounts, rec actor
 func newRecord(id actor.ID, t actor.Template, floor actor.Fence) actor.Record {
 	rec := actor.Record{ID: id, UID: schema.NewActorUID(t.UID), Template: t.Name, Fence: floor, Born: time.Now().Unix()}
 	rec.Cooled.NeedsTier = namesColdPack(t)
+	rec.Split = t.Split
 	return rec
 }
 

@@ -125,6 +125,7 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Fence:    floorOf(source.Fence),
 			LastNode: source.LastNode,
 			Head:     actor.Head{Root: b.Root, Build: b.Build, Lasting: b.Lasting},
+			Split:    source.Split.OfCopy(),
 			Origin:   origin,
 			Limits:   b.Own,
 			Command:  source.Command,
@@ -157,6 +158,9 @@ func forkTxn(source actor.Record, b ownership.ForkPlan, accounts Accounts) (*pb.
 			Created: time.Now().UTC(),
 		}
 		t.E2BName = b.E2BName
+		if actor.WrittenFormat() >= 11 {
+			t.Split = source.Split.OfCopy()
+		}
 		t.OfTemplate, t.OfTemplateUID = source.Template, source.TemplateUID
 		t.Warm = t.Warm || !source.Head.Root.IsZero()
 		txn.Compare = append(txn.Compare, kv.Absent(schema.TemplatePrefix+t.Name), kv.Absent(schema.FamilyKey(t.UID)))
@@ -277,4 +281,25 @@ func (fk Forks) MissingForkTargets(ctx context.Context, source actor.UID,
 		return rest, from, conflict
 	}
 	return actor.ForkTargets{}, from, fk.r.AwaitCatalog(ctx, latest, false)
+}
+
+// UIDsOf returns the uids of the forks that a call has made. One that has been deleted since gets a uid that no actor has.
+func (fk Forks) UIDsOf(ctx context.Context, made actor.ForkTargets) (map[actor.ID]actor.UID, error) {
+	uids := map[actor.ID]actor.UID{}
+	var keys []string
+	for _, id := range made.Forks {
+		uids[id] = schema.NewTemplateUID()
+		keys = append(keys, schema.RecordKey(id))
+	}
+	rows, err := fk.r.readKeys(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	recs, err := kv.DecodeAll(rows, decodeRecord)
+	for _, rec := range recs {
+		if rec.Origin.Call == made.Mark() {
+			uids[rec.ID] = rec.UID
+		}
+	}
+	return uids, err
 }

@@ -56,6 +56,18 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [CLI-101](CLI-101.md): A call of the guest agent that may have run ended with 401, 403 or 404.
 - [CLI-102](CLI-102.md): `exec` gave the status 127 for a command that had run.
 - [CLI-103](CLI-103.md): `actor export` did not warn of a rollback.
+- [CLT-1](CLT-1.md): A cancelled MCP call used up the notice of a crash.
+- [CLT-2](CLT-2.md): On Node 20, an answer that was broken off looked whole.
+- [CLT-3](CLT-3.md): A download mixed two versions of a file that was changed through a mapping.
+- [CLT-4](CLT-4.md): A call raised `state_lost` though it had had its effect.
+- [CLT-5](CLT-5.md): MCP and `exec` reported a command that had run as "connection refused".
+- [CLT-6](CLT-6.md): A session that had made no call deleted the next actor of its id.
+- [CLT-7](CLT-7.md): Python's `wait()` dropped its output when it was cancelled.
+- [CLT-8](CLT-8.md): A command that was cancelled before its first answer ran on.
+- [CLT-9](CLT-9.md): Python's client waited for ever on a connection that had died.
+- [CLT-10](CLT-10.md): Behind nginx with its defaults, commands with input or much output hung.
+- [CLT-11](CLT-11.md): A repeated deletion deleted the next actor or snapshot of that name too.
+- [CLT-12](CLT-12.md): An MCP tool ignored `--wait` if its only router was frozen.
 - [CNX-1](CNX-1.md): An E2B build that failed had replaced the template.
 - [CNX-2](CNX-2.md): Each E2B tag ran the start command again.
 - [CNX-3](CNX-3.md): A deletion of an E2B template that got 409 had deleted its other tags.
@@ -113,8 +125,18 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DSG-7](DSG-7.md): A rebased E2B sandbox still reached its old template's hosts.
 - [DSG-8](DSG-8.md): Retention deleted a sandbox that was in use.
 - [DSG-13](DSG-13.md): A tenant's rewind brought back memory and a host that an admin had withdrawn.
+- [DSG-2](DSG-2.md): A rebase's trial acknowledged a job that was then in no file.
+- [DSG-3](DSG-3.md): A rebase that waited for a missing cold pack locked its actor.
+- [DSG-4](DSG-4.md): A node that was cut off from the store took a reboot, and kept the actor.
+- [DSG-6](DSG-6.md): A refused rewind had undone answered requests.
+- [DSG-10](DSG-10.md): A rebase with a known key and other paths was told that it was done.
+- [DSG-11](DSG-11.md): A refused rebase let two serial requests run at once.
+- [DSG-1](DSG-1.md): A request that never ran got `already_ran` after a rebase, or after a pause and a reboot.
+- [DSG-5](DSG-5.md): A fork or a rewind of a locked actor repeated its outbound call at every request.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
+- [FRO-5](FRO-5.md): A front with TLS ended a broken answer cleanly for a client of HTTP/1.0.
+- [FRO-6](FRO-6.md): Behind nginx, a `runCode` that was cut succeeded with a part of its output.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
 - [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.
@@ -220,6 +242,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
 - [KJ-23](KJ-23.md): A token for the prefix `bob-` got the memory of actor `bob` once that was rebased.
+- [KJ-2](KJ-2.md): A sound guest was locked out after one crash during a split request.
+- [KJ-1](KJ-1.md): A save was confirmed though its bucket had dropped a pack.
+- [KJ-32](KJ-32.md): A node that stalled while members restarted ended itself.
 - [KJ-7](KJ-7.md): Through E2B's API or a preview, a write overwrote one that came later.
 - [KJ-8](KJ-8.md): On a kept connection, one client's body became a request, and the next client got its answer.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -266,6 +291,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LOG-5](LOG-5.md): A slow call of one timer held up the actor's other timers.
 - [LOG-6](LOG-6.md): The cancellation of a timer ignored `Torpor-Uid`.
 - [LOG-8](LOG-8.md): The answer after a fork named an older checkpoint than the fork had.
+- [MEM-4](MEM-4.md): A lone node died soon after it ran out of descriptors.
 - [MEM-1](MEM-1.md): A read from a Unix stream socket into a mapped file put zeros in the file.
 - [MEM-2](MEM-2.md): After a wake the pager filled pages that the guest never touched, and a process that fitted was killed.
 - [MNT-1](MNT-1.md): One rotten inode stopped a restore, and stranded a growth.
@@ -560,6 +586,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPN-3](OPN-3.md): A tenant that was never allowed the privilege got a guest that had booted with it.
 - [OPN-4](OPN-4.md): An actor that was created privileged could not mount once it was back as it was created.
 - [OPN-7](OPN-7.md): A rewind to a snapshot from before format 10 gave a rebased actor the wrong template.
+- [OPN-2](OPN-2.md): After a rewind, a running E2B sandbox stood still.
 - [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
 - [OPR-2](OPR-2.md): A token from after the backup worked in the restored cluster, and could not be revoked.
 - [OPR-3](OPR-3.md): One rotten bit cost a whole pack in a growth, a backup or a restore.
@@ -589,6 +616,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [OPT-2](OPT-2.md): After a restore that lowered the count of rollbacks, `Undid` said that an undone request stood.
 - [OPT-3](OPT-3.md): A retired build was deleted from the store although a rewind needed it.
 - [OPT-4](OPT-4.md): A restore that is killed just before its last write refuses to run again.
+- [OUT-2](OUT-2.md): `torpor mcp` did not end at SIGTERM while a command ran.
 - [PBL-1](PBL-1.md): Two servers could listen on one port.
 - [PBL-2](PBL-2.md): When its endpoint was not found, a node went to Amazon in silence.
 - [PBL-3](PBL-3.md): A watch of a file was not told of some changes to its links.
@@ -600,6 +628,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PBL-10](PBL-10.md): An E2B build kept `${NAME:-DEFAULT}` and unset names as text.
 - [PBL-8](PBL-8.md): `Secret.fill` threw for a secret that had just been made.
 - [PBR-7](PBR-7.md): After a rebase, an E2B sandbox with `envs` kept its old template's working folder.
+- [PBR-5](PBR-5.md): In Python, a `run` that was cancelled before its first answer left its command running.
+- [PBR-6](PBR-6.md): Python's blocking client failed once the main thread had ended.
+- [PBR-8](PBR-8.md): In TypeScript, an abort no longer ended the reading of logs after a collection of garbage.
 - [PBR-1](PBR-1.md): An append on a mounted bucket overwrote what another writer had added.
 - [PBR-3](PBR-3.md): A container could not change a symlink of its image.
 - [PRO-1](PRO-1.md): A node that had died for good could not be dismissed.
@@ -621,6 +652,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
 - [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
 - [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
+- [RCR-6](RCR-6.md): A lone router answered a rewind only after a lease, if its node stalled.
+- [RCR-2](RCR-2.md): The repeat of a request that a crash had undone in part got `already_ran`.
+- [RCR-3](RCR-3.md): A request whose connection its guest never accepted got `already_ran`.
+- [RCR-4](RCR-4.md): A request that a pause had cut ran again after a crash, and was in neither list.
 - [RCR-1](RCR-1.md): A request ran after one that had reached another router later, since its node forgave the delay.
 - [REA-1](REA-1.md): A pipelined request ran after a later one of its own burst.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
@@ -726,6 +761,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SEC-8](SEC-8.md): An answer with many headers held 3.5 MiB, and counted as 32 KiB.
 - [SEC-9](SEC-9.md): A sentry could make the node hold 64 KB for each byte.
 - [SEC-10](SEC-10.md): A rescue could use up the node's descriptors.
+- [STF-1](STF-1.md): A bucket at its quota stayed full for good.
+- [STF-2](STF-2.md): A store server with a stuck disk held up the collector.
+- [STF-3](STF-3.md): A passing read error of a folder was called a loss.
+- [STF-4](STF-4.md): A folder that ran out of inodes stayed full for good.
 - [STO-1](STO-1.md): A vacuum that met a full disk destroyed the packs that were put while it ran.
 - [STO-2](STO-2.md): A store that was a quarter replaced pages stayed full for good.
 - [STO-3](STO-3.md): When one machine with three store servers was lost, no node could start.
@@ -746,6 +785,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-6](STR-6.md): A restored actor never went cold again, and yet needed the bucket to wake.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
 - [SUI-2](SUI-2.md): Four planted bugs were no longer caught.
+- [SUS-4](SUS-4.md): One tenant's failing rebases kept another tenant's actor from serving.
+- [SUS-5](SUS-5.md): A rebase's trial kept the hosts and the privilege that a call had taken away.
+- [SUS-6](SUS-6.md): A trial's processor time and traffic were in nobody's usage.
+- [SUS-7](SUS-7.md): With a token for a prefix, MCP's `delete_snapshot` always failed.
 - [TEN-1](TEN-1.md): One call of 595 bytes ran a node out of memory.
 - [TEN-2](TEN-2.md): An image's very large configuration ran a node out of memory.
 - [TEN-3](TEN-3.md): A step could have the node keep all that it wrote.
@@ -792,6 +835,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
 - [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
+- [UPG-3](UPG-3.md): Tidying destroyed a sleeper if the bucket dropped one put.
+- [UPG-5](UPG-5.md): A restore marked its store with the previous format.
 - [USE-1](USE-1.md): `exec` said that a command which had run was not delivered.
 - [USE-2](USE-2.md): A new `Session` hid a rollback from its retrying client.
 - [USE-3](USE-3.md): A retrying client missed a rollback that followed one that it was told of.
@@ -810,3 +855,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USR-5](USR-5.md): A preview never got its app's own key.
 - [USR-6](USR-6.md): A preview could not tell that its visitor used HTTPS.
 - [USR-7](USR-7.md): A watch reported an upload over a file as a creation.
+- [USX-1](USX-1.md): `actor expire` confirmed a later end for an E2B sandbox, which its timeout then deleted.
+- [USX-2](USX-2.md): A creation with a longer `ttl` succeeded, and the actor was deleted at its first.
+- [USX-3](USX-3.md): Ctrl-C did not stop a bash script.
+- [USX-4](USX-4.md): A detached job stood still once somebody had looked at its output and left.
+- [USX-6](USX-6.md): With no `--`, `exec` took its command's flags for its own.
+- [USX-7](USX-7.md): A job's kept output lacked what somebody had seen in passing.
+- [USX-8](USX-8.md): A closed terminal left its shell and its command running.
+- [USX-9](USX-9.md): Under `npm run`, `exec` took one Ctrl-C for two.
+- [USX-10](USX-10.md): `exec --wait-output` ended with 0 when a signal had killed its jobs.
+- [USX-11](USX-11.md): After a timeout, `exec --json` gave no output, and `attach` denied the timeout.
+- [USX-12](USX-12.md): Three slips succeeded, and gave more than was asked for.
+- [USX-13](USX-13.md): In TypeScript, a `wait()` beside a reader of `output()` garbled the stream.

@@ -123,9 +123,16 @@ func withChecks(next http.Handler) http.HandlerFunc {
 			_, _ = w.Write(body)
 			return
 		}
-		if !sure {
+		if !sure || c.Surplus() {
 			w.Header().Set("Connection", "close")
 		}
+		hasReturned := false
+		defer func() {
+			if !hasReturned && r.ProtoAtLeast(1, 1) && r.Method != http.MethodHead && w.Header().Get("Content-Length") == "" {
+				c.chunksBrokenOff.Store(true)
+			}
+		}()
 		next.ServeHTTP(w, r)
+		hasReturned = true
 	}
 }
