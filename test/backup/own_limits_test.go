@@ -36,7 +36,9 @@ func TestARebasedE2BSandboxHasItsNewTemplatesHostsAndFolder(t *testing.T) {
 	rebased, err := s.api.Rebase(t.Context(), id, next, "/tmp")
 	rig.Check(t, err)
 	rig.Equal(t, "its hosts", hosts(), "[192.0.2.2 e2b-deny=192.0.2.9]")
-	run := func(script string) string { return s.torpor("actor", "exec", id, "--wait", "3m", "--", "sh", "-c", script) }
+	run := func(script string) string {
+		return s.torpor("actor", "exec", id, "--wait", "3m", "--", "sh", "-c", script)
+	}
 	run("true") // This one is told of the reboot.
 	rig.Equal(t, "its variable and its folder", run("echo $OWN $PWD"), "own /etc\n")
 
