@@ -34,7 +34,7 @@ type Error struct {
 	Detail string
 	// NeedsReboot is set if the actor's memory cannot be restored or run, so that to try again is of no use.
 	NeedsReboot bool
-	// InPart is set with RolledBack if the restored guest has the start of the request, and so may have finished it.
+	// InPart is set with RolledBack if the guest may have done some or all of the request.
 	InPart bool
 	// AsleepAt is set if a stream that can be resumed has ended because its actor went to sleep.
 	AsleepAt *Position
@@ -80,6 +80,9 @@ var (
 	ErrSaveRefused = errors.New("the sandbox refused")
 	// ErrPackNotFound means that every place that could hold a pack says that it does not.
 	ErrPackNotFound = errors.New("pack not found")
+	// ErrColdPackGone means that the cold tier answers, and says that it lacks a pack. That may pass, so it is no ErrDamaged.
+	ErrColdPackGone = errors.New("a pack of the actor's is gone from the cold tier, which had its only copy: " +
+		"put that back in its bucket, and see `torpor store check`")
 )
 
 // IsInPart reports whether err is an Error with InPart.

@@ -122,6 +122,17 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DR-13](DR-13.md): A log that stalled stopped every goroutine that logged.
 - [DR-16](DR-16.md): A retired build was deleted under an import.
 - [DR-17](DR-17.md): A fork of a partly cold actor held a worker while it waited for the bucket.
+- [DSG-7](DSG-7.md): A rebased E2B sandbox still reached its old template's hosts.
+- [DSG-8](DSG-8.md): Retention deleted a sandbox that was in use.
+- [DSG-13](DSG-13.md): A tenant's rewind brought back memory and a host that an admin had withdrawn.
+- [DSG-2](DSG-2.md): A rebase's trial acknowledged a job that was then in no file.
+- [DSG-3](DSG-3.md): A rebase that waited for a missing cold pack locked its actor.
+- [DSG-4](DSG-4.md): A node that was cut off from the store took a reboot, and kept the actor.
+- [DSG-6](DSG-6.md): A refused rewind had undone answered requests.
+- [DSG-10](DSG-10.md): A rebase with a known key and other paths was told that it was done.
+- [DSG-11](DSG-11.md): A refused rebase let two serial requests run at once.
+- [DSG-1](DSG-1.md): A request that never ran got `already_ran` after a rebase, or after a pause and a reboot.
+- [DSG-5](DSG-5.md): A fork or a rewind of a locked actor repeated its outbound call at every request.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FRO-5](FRO-5.md): A front with TLS ended a broken answer cleanly for a client of HTTP/1.0.
@@ -230,6 +241,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [KE-51](KE-51.md): One held load could stop all of a guest's threads.
 - [KE-69](KE-69.md): The rule `old-registry-serves-no-old-state` took a rewind for lost work.
 - [KE-71](KE-71.md): A test that was marked as a whole hid any new fault in it.
+- [KJ-23](KJ-23.md): A token for the prefix `bob-` got the memory of actor `bob` once that was rebased.
+- [KJ-2](KJ-2.md): A sound guest was locked out after one crash during a split request.
+- [KJ-1](KJ-1.md): A save was confirmed though its bucket had dropped a pack.
+- [KJ-32](KJ-32.md): A node that stalled while members restarted ended itself.
 - [KJ-7](KJ-7.md): Through E2B's API or a preview, a write overwrote one that came later.
 - [KJ-8](KJ-8.md): On a kept connection, one client's body became a request, and the next client got its answer.
 - [KNO-1](KNO-1.md): Guests that write files can deadlock a node that has a limit on memory.
@@ -276,6 +291,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [LOG-5](LOG-5.md): A slow call of one timer held up the actor's other timers.
 - [LOG-6](LOG-6.md): The cancellation of a timer ignored `Torpor-Uid`.
 - [LOG-8](LOG-8.md): The answer after a fork named an older checkpoint than the fork had.
+- [MEM-4](MEM-4.md): A lone node died soon after it ran out of descriptors.
 - [MEM-1](MEM-1.md): A read from a Unix stream socket into a mapped file put zeros in the file.
 - [MEM-2](MEM-2.md): After a wake the pager filled pages that the guest never touched, and a process that fitted was killed.
 - [MNT-1](MNT-1.md): One rotten inode stopped a restore, and stranded a growth.
@@ -566,6 +582,11 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [NEW-1111](NEW-1111.md): Two retirements at once counted on one spare server.
 - [NEW-1170](NEW-1170.md): A timer fired though its guest had cancelled it.
 - [NEW-1311](NEW-1311.md): A request was interrupted if its kept connection expired while its id was being spent.
+- [OPN-1](OPN-1.md): A rebased E2B sandbox that had `envs` ran its commands in the old template's folder.
+- [OPN-3](OPN-3.md): A tenant that was never allowed the privilege got a guest that had booted with it.
+- [OPN-4](OPN-4.md): An actor that was created privileged could not mount once it was back as it was created.
+- [OPN-7](OPN-7.md): A rewind to a snapshot from before format 10 gave a rebased actor the wrong template.
+- [OPN-2](OPN-2.md): After a rewind, a running E2B sandbox stood still.
 - [OPR-1](OPR-1.md): The growth to several nodes took an old copy of the store.
 - [OPR-2](OPR-2.md): A token from after the backup worked in the restored cluster, and could not be revoked.
 - [OPR-3](OPR-3.md): One rotten bit cost a whole pack in a growth, a backup or a restore.
@@ -606,6 +627,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [PBL-9](PBL-9.md): `COPY --chown=1200` gave the group of that account, and not 1200.
 - [PBL-10](PBL-10.md): An E2B build kept `${NAME:-DEFAULT}` and unset names as text.
 - [PBL-8](PBL-8.md): `Secret.fill` threw for a secret that had just been made.
+- [PBR-7](PBR-7.md): After a rebase, an E2B sandbox with `envs` kept its old template's working folder.
 - [PBR-5](PBR-5.md): In Python, a `run` that was cancelled before its first answer left its command running.
 - [PBR-6](PBR-6.md): Python's blocking client failed once the main thread had ended.
 - [PBR-8](PBR-8.md): In TypeScript, an abort no longer ended the reading of logs after a collection of garbage.
@@ -630,6 +652,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RCD-2](RCD-2.md): An expiry that had been ended still paused its actor.
 - [RCD-3](RCD-3.md): On a full store, a request behind a snapshot was refused with no word of the store.
 - [RCD-4](RCD-4.md): After a rebuild, an old disk brings deleted actors' packs back for good (open).
+- [RCR-6](RCR-6.md): A lone router answered a rewind only after a lease, if its node stalled.
+- [RCR-2](RCR-2.md): The repeat of a request that a crash had undone in part got `already_ran`.
+- [RCR-3](RCR-3.md): A request whose connection its guest never accepted got `already_ran`.
+- [RCR-4](RCR-4.md): A request that a pause had cut ran again after a crash, and was in neither list.
 - [RCR-1](RCR-1.md): A request ran after one that had reached another router later, since its node forgave the delay.
 - [REA-1](REA-1.md): A pipelined request ran after a later one of its own burst.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
@@ -735,6 +761,10 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [SEC-8](SEC-8.md): An answer with many headers held 3.5 MiB, and counted as 32 KiB.
 - [SEC-9](SEC-9.md): A sentry could make the node hold 64 KB for each byte.
 - [SEC-10](SEC-10.md): A rescue could use up the node's descriptors.
+- [STF-1](STF-1.md): A bucket at its quota stayed full for good.
+- [STF-2](STF-2.md): A store server with a stuck disk held up the collector.
+- [STF-3](STF-3.md): A passing read error of a folder was called a loss.
+- [STF-4](STF-4.md): A folder that ran out of inodes stayed full for good.
 - [STO-1](STO-1.md): A vacuum that met a full disk destroyed the packs that were put while it ran.
 - [STO-2](STO-2.md): A store that was a quarter replaced pages stayed full for good.
 - [STO-3](STO-3.md): When one machine with three store servers was lost, no node could start.
@@ -755,6 +785,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [STR-6](STR-6.md): A restored actor never went cold again, and yet needed the bucket to wake.
 - [SUI-1](SUI-1.md): A test of garbage and backups passed only when its backup had timed out.
 - [SUI-2](SUI-2.md): Four planted bugs were no longer caught.
+- [SUS-4](SUS-4.md): One tenant's failing rebases kept another tenant's actor from serving.
+- [SUS-5](SUS-5.md): A rebase's trial kept the hosts and the privilege that a call had taken away.
+- [SUS-6](SUS-6.md): A trial's processor time and traffic were in nobody's usage.
 - [SUS-7](SUS-7.md): With a token for a prefix, MCP's `delete_snapshot` always failed.
 - [TEN-1](TEN-1.md): One call of 595 bytes ran a node out of memory.
 - [TEN-2](TEN-2.md): An image's very large configuration ran a node out of memory.
@@ -786,6 +819,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TEN-29](TEN-29.md): An upload with no body made its handler panic.
 - [STS-1](STS-1.md): After a cut, a node took a new lease at once, and then held requests for up to 19 s.
 - [STS-2](STS-2.md): A node that had lost only the store went on taking wakes.
+- [SUS-1](SUS-1.md): Each fork of a fork added its ancestors' bytes to a tenant's usage.
+- [SUS-2](SUS-2.md): By a rebase, a tenant ran its own commands with an admin's secret.
+- [SUS-3](SUS-3.md): Rebased forks kept deleted templates in the store, and no quota counted them.
 - [SUS-8](SUS-8.md): An answer that was written under TCP_CORK in two parts never ended.
 - [SWM-1](SWM-1.md): A guest that was parked with no image was loaded again at once.
 - [SWM-2](SWM-2.md): A heavy wake waited behind a background fill.
@@ -799,6 +835,8 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
 - [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
+- [UPG-3](UPG-3.md): Tidying destroyed a sleeper if the bucket dropped one put.
+- [UPG-5](UPG-5.md): A restore marked its store with the previous format.
 - [USE-1](USE-1.md): `exec` said that a command which had run was not delivered.
 - [USE-2](USE-2.md): A new `Session` hid a rollback from its retrying client.
 - [USE-3](USE-3.md): A retrying client missed a rollback that followed one that it was told of.

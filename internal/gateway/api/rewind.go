@@ -17,17 +17,19 @@ import (
 	"github.com/torpor-dev/torpor/internal/support/wait"
 )
 
-// rewindJSON says where a rewind goes. It has one of its fields.
+// rewindJSON says where a rewind goes. A client gives one of its two exported fields.
 type rewindJSON struct {
 	Snapshot   string       `json:"snapshot"`
 	Checkpoint *actor.Epoch `json:"checkpoint"` // Checkpoint is the number of a fallback.
+
+	key, earlierKey uint64 // These are as for findRepeat.
 }
 
 // name returns a text that stands for the target, if the caller may use that.
 func (to rewindJSON) name(r *http.Request) (string, error) {
 	switch {
 	case to.Checkpoint == nil:
-		return to.Snapshot, cmp.Or(actor.CheckName("snapshot name", to.Snapshot), mayUseSnapshot(r, to.Snapshot))
+		return to.Snapshot, cmp.Or(actor.CheckName("snapshot name", to.Snapshot), grantOf(r).CheckSnapshotName(to.Snapshot))
 	case to.Snapshot != "":
 		return "", actor.Errorf(actor.BadRequest, "a rewind goes to a snapshot or to a checkpoint: name only one")
 	case !grantOf(r).Manages(): // Nobody chose to share a fallback, which may hold what was erased before the token was made.
@@ -54,7 +56,8 @@ func (s *server) rewind(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	req.Reboot.Key = actor.RebootKey(key + "\x00" + target)
+	body.key = actor.RebootKeyFor(key, "rewind", target)
+	body.earlierKey = actor.RebootKey(key + "\x00" + target)
 	answer, err := s.tryRewind(r, *req, body)
 	// Each try expects the count of rollbacks that it has read, whether or not the client does.
 	for actor.CodeOf(err) == actor.StateLost && !req.Expects || err == errPlanAgain {
@@ -99,6 +102,9 @@ func (s *server) proveRewind(ctx context.Context, req *router.Request, rec actor
 
 func (s *server) planFallback(ctx context.Context, rec actor.Record, checkpoint actor.Epoch) (actor.Rewind, error) {
 	t, err := s.Registry.Templates().Of(ctx, rec)
+	if err == nil {
+		t, err = s.Registry.Templates().StartOf(ctx, rec, t)
+	}
 	if err != nil {
 		return actor.Rewind{}, err
 	}
@@ -123,8 +129,8 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 			return err
 		}
 		req.UID = rec.UID
-		repeat, err := s.Registry.Actors().HasRebooted(ctx, rec, req.Reboot.Key)
-		if err == nil && !repeat { // The router answers a repeat from the record.
+		repeat, err := s.findRepeat(ctx, rec, &req, to.key, to.earlierKey)
+		if err == nil && !repeat {
 			if err := req.CheckRollbacks(rec.Rollbacks); err != nil {
 				return err
 			}
@@ -135,10 +141,6 @@ func (s *server) tryRewind(r *http.Request, req router.Request, to rewindJSON) (
 				key := req.Reboot.Key
 				req.Reboot, release, err = s.Registry.Forks().PlanRewind(ctx, rec, to.Snapshot)
 				req.Reboot.Key = key
-				if g := grantOf(r); err == nil && !req.Reboot.Onto.IsZero() && !g.Manages() {
-					release(ctx)
-					return actor.Errorf(actor.Forbidden, "this token is %v: that snapshot has another template, so it needs an admin's or a tenant's", g)
-				}
 			}
 		}
 		req.Expects = true

@@ -20,26 +20,21 @@ import (
 	"github.com/torpor-dev/torpor/internal/telemetry/guestlog"
 )
 
-// A trial has no worker, and the node does not count its memory. So few run at once, and the wait for a turn, in which
-// the actor answers nothing, has a limit. Both are judgements.
-const (
-	trialsAtOnce  = 2
-	mostTrialWait = time.Minute
+var (
+	_ node.Rebaser    = (*Runtime)(nil)
+	_ node.FileFinder = (*instance)(nil)
 )
-
-var _ node.Rebaser = (*Runtime)(nil)
 
 // SaveRebased implements node.Rebaser.
 func (rt *Runtime) SaveRebased(ctx context.Context, halted node.Cut, r node.Rebase) (actor.Root, []actor.PackID, error) {
 	c := halted.(cut)
 	c.Lent = r.Lent
 	spec := r.After.SnapshotSpec(r.To)
-	saved, err := c.Cut.SaveRebased(ctx, r.Before.Fence, r.To.Root, func(disk *checkpoint.Space) error {
-		return rt.copyKept(ctx, r, disk, spec.Disk)
-	})
-	if err == nil {
-		err = rt.tryBoot(ctx, r, saved.Root, spec)
+	copyKept := func(disk *checkpoint.Space) error { return rt.copyKept(ctx, r, disk, spec.Disk) }
+	try := func(image *checkpoint.Image, root actor.Root, keep func(*checkpoint.Cut) error) error {
+		return rt.try(ctx, r, image, root, keep)
 	}
+	saved, err := c.Cut.SaveRebased(ctx, r.Before.Fence, r.To.Root, copyKept, try)
 	return saved.Root, saved.Dropped, err
 }
 
@@ -66,7 +61,7 @@ func (rt *Runtime) copyKept(ctx context.Context, r node.Rebase, disk *checkpoint
 		w.CloseWithError(err)
 		written <- err
 	}()
-	err = rt.Volumes.Extend(ctx, disk, size, tar, func(root *os.File) error { return checkNoLinkAbove(root, r.Keep) })
+	err = rt.Volumes.Extend(ctx, disk, size, tar, func(root *os.File) error { return checkNoLinkAbove(root, r.Keep) }, dropOldWorkdir)
 	tar.Close()
 	if unread := <-written; !errors.Is(unread, io.ErrClosedPipe) {
 		err = cmp.Or(unread, err)
@@ -77,9 +72,8 @@ func (rt *Runtime) copyKept(ctx context.Context, r node.Rebase, disk *checkpoint
 // checkNoLinkAbove refuses a kept path that one of the new template's symlinks has led elsewhere. It would be merged
 // with the template's files there, and another kept path could replace it.
 func checkNoLinkAbove(root *os.File, kept []string) error {
-	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS}
 	for _, name := range kept {
-		fd, err := unix.Openat2(int(root.Fd()), path.Dir(name), how)
+		err := findWithoutLinks(root, path.Dir(name), unix.O_DIRECTORY)
 		if err == unix.ELOOP {
 			return actor.Errorf(actor.Conflict, "%.200q cannot be kept, since the new template has a link on the way to it: "+
 				"first move the files to where that leads", name)
@@ -87,9 +81,34 @@ func checkNoLinkAbove(root *os.File, kept []string) error {
 		if err != nil {
 			return err
 		}
-		unix.Close(fd)
 	}
 	return nil
+}
+
+// CheckKept implements node.FileFinder.
+func (inst *instance) CheckKept(paths []string) error {
+	for _, name := range paths {
+		if findWithoutLinks(inst.volume.Root, name, unix.O_NOFOLLOW) == unix.ENOENT {
+			return actor.Errorf(actor.Conflict, "the actor has no %.200q", name)
+		}
+	}
+	return nil
+}
+
+// findWithoutLinks returns the error with which a path below root is opened, if no link may lead there. root may be closed meanwhile.
+func findWithoutLinks(root *os.File, name string, flags uint64) error {
+	raw, err := root.SyscallConn()
+	if err != nil {
+		return err
+	}
+	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC | flags, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_SYMLINKS}
+	closed := raw.Control(func(folder uintptr) {
+		var fd int
+		if fd, err = unix.Openat2(int(folder), name, how); err == nil {
+			unix.Close(fd)
+		}
+	})
+	return cmp.Or(closed, err)
 }
 
 type progressWriter struct {
@@ -102,51 +121,51 @@ func (w progressWriter) Write(p []byte) (int, error) {
 	return w.Writer.Write(p)
 }
 
-// tryBoot returns nil once the command of spec has listened, on a copy of a checkpoint's files. The copy is thrown away.
-func (rt *Runtime) tryBoot(ctx context.Context, r node.Rebase, root actor.Root, spec actor.Spec) error {
-	ctx, stop := context.WithCancel(ctx)
+// try returns nil once the guest of a trial has passed. It takes over image, and calls keep if that guest's files must be kept.
+func (rt *Runtime) try(ctx context.Context, r node.Rebase, image *checkpoint.Image, root actor.Root,
+	keep func(*checkpoint.Cut) error) error {
+	booting, stop := context.WithTimeout(ctx, maxBootTimeout)
 	defer stop()
 	go func() { // A boot has limits of its own.
-		for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+		for wait.Sleep(booting, 100*time.Millisecond) == nil {
 			wait.NoteProgress(ctx)
 		}
 	}()
-	if err := rt.awaitTrialTurn(ctx); err != nil {
-		return err
+	output := new(guestlog.Buffer)
+	failed := func(err error) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return actor.Errorf(actor.Conflict, "the command did not start on the new files: %v%s", err, lastOutput(output))
 	}
-	defer rt.endTrialTurn()
-	ctx, cancel := context.WithTimeout(ctx, maxBootTimeout)
-	defer cancel()
-	image, err := rt.Engine.Open(ctx, r.Before.UID, root)
+	guest, err := r.Trial.Boot(root, func(rec actor.Record, gate node.Gate) (node.Instance, error) {
+		return rt.startOpened(booting, image, output, rec, r.To, startOptions{gate: gate})
+	})
+	if err != nil {
+		return failed(err)
+	}
+	go func() {
+		select {
+		case <-r.Trial.Held():
+			stop()
+		case <-booting.Done():
+		}
+	}()
+	err = awaitListening(booting, guest.(*instance))
+	wasHeld := errors.Is(err, context.Canceled) && ctx.Err() == nil
+	stop()
+	shown := r.Trial.End()
+	if err != nil && !wasHeld {
+		guest.Close() // This waits for the last of the guest's output.
+		return failed(err)
+	}
+	defer guest.Close()
+	if !shown {
+		return nil
+	}
+	files, err := guest.Cut()
 	if err != nil {
 		return err
 	}
-	if spec.Privileged && rt.TenantOf != nil {
-		rt.awaitTenant(ctx, r.Before.ID)
-		spec.Privileged = rt.TenantOf(r.Before.ID).MayBePrivileged()
-	}
-	output := new(guestlog.Buffer)
-	inst, err := rt.start(ctx, image, spec, output, startOptions{gate: r.Gate})
-	if err == nil {
-		err = awaitListening(ctx, inst)
-		inst.Close() // This waits for the last of the guest's output.
-	}
-	if err == nil || ctx.Err() == context.Canceled {
-		return ctx.Err()
-	}
-	return actor.Errorf(actor.Conflict, "the command did not start on the new files: %v%s", err, lastOutput(output))
+	return keep(files.(cut).Cut)
 }
-
-func (rt *Runtime) awaitTrialTurn(ctx context.Context) error {
-	rt.trialsOnce.Do(func() { rt.trials = make(chan struct{}, trialsAtOnce) })
-	select {
-	case rt.trials <- struct{}{}:
-		return nil
-	case <-time.After(mostTrialWait):
-		return actor.Errorf(actor.Overloaded, "its node is trying other actors' new templates: try again")
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (rt *Runtime) endTrialTurn() { <-rt.trials }

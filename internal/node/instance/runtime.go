@@ -59,8 +59,6 @@ type Runtime struct {
 	Loans lending.Pool
 
 	processors cgroup.BusyMeter
-	trials     chan struct{} // trials has a value for each trial of a rebase that is running.
-	trialsOnce sync.Once
 }
 
 // Start implements node.Runtime.
@@ -90,16 +88,27 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", what, err)
 	}
+	inst, err := rt.startOpened(ctx, image, new(guestlog.Buffer), rec, t, opts)
+	if err != nil {
+		return nil, fmt.Errorf("start from %s: %w", what, err)
+	}
+	return inst, nil
+}
+
+// startOpened starts any guest of an actor, on an image that it takes over.
+func (rt *Runtime) startOpened(ctx context.Context, image *checkpoint.Image, output *guestlog.Buffer, rec actor.Record, t actor.Template,
+	opts startOptions) (node.Instance, error) {
 	isNewActor := rec.Head.Root.IsZero() && !t.HoldsAnActor()
 	warmOnOtherBuild := image.Build() != "" && image.Build() != rt.NewestBuild()
 	spec := rec.Spec(t)
 	askedPrivilege := spec.Privileged
-	allowed := func() bool { return rt.TenantOf == nil || rt.TenantOf(rec.ID).MayBePrivileged() }
+	allowed := func() bool { return rt.ownerOf(rec.ID).MayBePrivileged() }
 	if askedPrivilege {
 		rt.awaitTenant(ctx, rec.ID)
 	}
-	spec.Privileged = askedPrivilege && allowed()
-	warmOtherwise := warmOnOtherBuild || image.Build() != "" && spec.Privileged != t.Privileged
+	owner := rt.ownerOf(rec.ID)
+	spec.Privileged = askedPrivilege && owner.MayBePrivileged()
+	warmOtherwise := warmOnOtherBuild || image.Build() != "" && t.StartOf(rec, owner).Build == ""
 	if isNewActor && warmOtherwise {
 		// A new actor boots its files instead, and so has every fix, and the privileges that are its due.
 		if err := image.ForgetMemory(); err != nil {
@@ -107,7 +116,6 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 			return nil, err
 		}
 	}
-	output := new(guestlog.Buffer)
 	output.SetFence(rec.Fence + 1)
 	opts.lineage = lineage{rec.UID, rec.Rollbacks}
 	opts.rescue = len(rec.Command) > 0
@@ -121,7 +129,7 @@ func (rt *Runtime) startActor(ctx context.Context, rec actor.Record, t actor.Tem
 		err = inst.catchUp(thaws)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("start from %s: %w", what, err)
+		return nil, err
 	}
 	inst.privilege = &privilege{allowed: allowed, given: spec.Privileged}
 	_ = inst.privilege.ask(inst.sandbox, askedPrivilege) // That fails only for a sandbox that has ended, which the node finds out.
