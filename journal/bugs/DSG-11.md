@@ -13,9 +13,10 @@ A rebase cut every exchange after half of its wait, where a pause waits for a se
 ## Fix
 
 A rebase now waits by the pause's own condition, `Facts.OwesResponse`, and is refused at its deadline with nothing cut. Its guest also settles before the freeze, as for a pause.
-The snapshot's name, the tenant's room and an awake guest's paths are checked before anything is cut. The name now depends on all of a long id.
+The snapshot's name, the tenant's room and an awake guest's paths are checked before anything is cut.
 A later refusal keeps the actor's hold, makes a background actor's wake timer due, and counts no crash.
 
+Two ids that share their first 47 bytes still cannot be rebased with one key, but the second is now refused untouched.
 A refusal by the copy or the trial has still cut the streams, as a pause does. To avoid that, the trial would have to run beside the actor, on files that are out of date.
 
 ## Test

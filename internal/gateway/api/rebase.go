@@ -47,10 +47,7 @@ func (s *server) planRebase(r *http.Request, req *router.Request, key string) er
 		}
 		req.UID = cmp.Or(req.UID, rec.UID)
 		repeat, err := s.findRepeat(r.Context(), rec, req, whole, earlier)
-		snapshot = actor.SnapshotBefore(req.ID, earlier)
-		if req.Reboot.Key == whole { // A name has no room for all of a long id, and one key may move a whole fleet.
-			snapshot = actor.SnapshotBefore(req.ID, actor.RebootKey(key+"\x00"+string(req.ID)))
-		}
+		snapshot = actor.SnapshotBefore(req.ID, req.Reboot.Key) // Template.IsWayBack goes by this name.
 		if repeat || err != nil {
 			return err
 		}
