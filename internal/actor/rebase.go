@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -45,7 +46,13 @@ func SnapshotBefore(id ID, key uint64) string { return fmt.Sprintf("%.47s-before
 
 // IsWayBack reports whether the template is the snapshot that a rebase has made. Nobody chose its name, or chose to share it.
 func (t Template) IsWayBack() bool {
-	return t.Snapshot && t.Name == SnapshotBefore(t.Of, t.Origin.Call)
+	return t.Snapshot && IsSnapshotBefore(t.Name, t.Of)
+}
+
+// IsSnapshotBefore reports whether SnapshotBefore gives an actor that name for some key.
+func IsSnapshotBefore(name string, id ID) bool {
+	key, err := strconv.ParseUint(name[strings.LastIndex(name, "-")+1:], 16, 32)
+	return err == nil && name == SnapshotBefore(id, key<<32)
 }
 
 // These bound the paths that a rebase keeps. They are judgements.

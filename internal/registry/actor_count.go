@@ -173,7 +173,7 @@ func (ts Tenants) admitTargets(ctx context.Context, want actor.ForkTargets, sour
 	if slices.ContainsFunc(names, func(id actor.ID) bool { return accounts.Of(id).ID != t.ID }) {
 		return ownership.Admission{}, actor.Errorf(actor.BadRequest, "these forks would not all have one owner: make a call for each tenant")
 	}
-	isWayBack := want.Snapshot == actor.SnapshotBefore(source, want.Call) // A rebase is how an actor leaves a privileged template.
+	isWayBack := want.Source == "" && actor.IsSnapshotBefore(want.Snapshot, source) // A rebase takes an actor off a privileged template.
 	if err := t.CheckPrivileged(inherited.With(want.Limits.To)); err != nil && !isWayBack {
 		return ownership.Admission{}, err
 	}

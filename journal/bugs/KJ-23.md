@@ -10,7 +10,7 @@ The snapshot's name is the actor's id and a suffix, and only the name was checke
 
 ## Fix
 
-A rebase's snapshot needs a token that allows its actor too, to be used, listed or deleted. It is known by its name and the call that made it, so stored ones are covered. Both APIs ask the token one question.
+A rebase's snapshot needs a token that allows its actor too, to be used, listed or deleted. It is known by the form of its name, so stored ones are covered. The first try compared the name with the call's key, and failed as soon as names were drawn otherwise. Both APIs ask the token one question.
 A rebase may be meant to take a secret away. So a token that may not rewind to that snapshot may not make an actor of it either, if it has another owner's secrets.
 
 ## Test
@@ -19,4 +19,4 @@ A rebase may be meant to take a secret away. So a token that may not rewind to t
 
 ## Cost
 
-None.
+A snapshot that somebody has named in just that form, after its own actor, is treated alike.
