@@ -17,7 +17,10 @@ var (
 	bugRow       = regexp.MustCompile(`(?m)^\| (` + bugID + `) \|.*\| (.+) \|$`)
 	testInCell   = regexp.MustCompile("`(Test\\w+)")
 	testFunction = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
-	playedScript = regexp.MustCompile(`"(\w+\.py)"`)
+	playedScript = regexp.MustCompile(`"([\w/]+\.py)[" ]`)
+	// scriptsEnd tells a script from the rigs and guests beside it.
+	scriptsEnd = regexp.MustCompile(`(?m)^ *(rig\.)?main\(test\)$`)
+	anyBug     = regexp.MustCompile(`\b(` + bugID + `)\b`)
 )
 
 func textOf(t *testing.T, path string) string {
@@ -73,17 +76,37 @@ func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
 	}
 }
 
+func TestTheReadmeNamesEachKnownBug(t *testing.T) {
+	_, section, _ := strings.Cut(textOf(t, "../../README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	named, listed := captures(anyBug, section), captures(bugRow, textOf(t, "../../docs/known-issues.md"))
+	for id := range listed {
+		if !named[id] {
+			t.Errorf("the README's known issues lack %s", id)
+		}
+		delete(named, id)
+	}
+	for id := range named {
+		t.Errorf("the README's known issues name %s, but known-issues.md does not list that", id)
+	}
+}
+
 func TestTheScriptsOfKnownIssuesAreThoseThatArePlayed(t *testing.T) {
+	const testdata = "../../test/knownissues/testdata/"
 	played := captures(playedScript, textOf(t, "../../test/knownissues/issues_test.go"))
-	scripts, err := filepath.Glob("../../test/knownissues/testdata/*.py")
-	if err != nil {
-		t.Fatal(err)
+	scripts, _ := filepath.Glob(testdata + "*.py") // Only a bad pattern is an error.
+	inFolders, _ := filepath.Glob(testdata + "*/*.py")
+	for _, file := range inFolders {
+		if scriptsEnd.MatchString(textOf(t, file)) {
+			scripts = append(scripts, file)
+		}
 	}
 	for _, script := range scripts {
-		if !played[filepath.Base(script)] {
+		name := strings.TrimPrefix(script, testdata)
+		if !played[name] {
 			t.Errorf("no test plays %s", script)
 		}
-		delete(played, filepath.Base(script))
+		delete(played, name)
 	}
 	for script := range played {
 		t.Errorf("test/knownissues plays %s, which does not exist", script)

@@ -2,7 +2,7 @@ package knownissues
 
 import "testing"
 
-// The tests are in the order of docs/known-issues.md. One whose script needs `make old-builds` has OldBuild in its name.
+// A test whose script needs `make old-builds` has OldBuild in its name.
 
 func TestATurnThatPollsStaysAwake(t *testing.T) {
 	play(t, "KD-53", "turn_sleeps_in_its_middle.py")
@@ -18,6 +18,102 @@ func TestAnOldDiskBringsNoGarbageBackAfterARebuild(t *testing.T) {
 
 func TestAPreviewOpensAfterAConnectByTheShortID(t *testing.T) {
 	play(t, "SDK-4", "preview_after_short_id.py")
+}
+
+func TestAnActorOfAnOldBuildLosesNoFileOnABucket(t *testing.T) {
+	playHeavy(t, "PRV-2", "suspects/fuse_file_stays_empty.py old")
+}
+
+func TestASnapshotHoldsNoLaterRequest(t *testing.T) {
+	play(t, "RCR-5", "record/snapshot_holds_a_later_request.py")
+}
+
+func TestANoticeOfACrashOutlivesAProxy(t *testing.T) {
+	play(t, "SDK-5", "clients/e2b_notice_lost_behind_a_proxy.py")
+}
+
+func TestEachProgramThatSharesAKeyHearsOfACrash(t *testing.T) {
+	play(t, "KE-28", "clients/e2b_shared_key_is_not_told.py")
+}
+
+func TestAContainersFirstProcessIsSparedSignals(t *testing.T) {
+	playHeavy(t, "PBR-9", "public/docker_first_process_signals.py")
+}
+
+func TestADeletedFolderKeepsItsInodeNumberToItself(t *testing.T) {
+	play(t, "MEM-3", "memory/deleted_folder_shares_its_inode.py")
+}
+
+func TestSavesThatBeginTogetherEndOnASlowLink(t *testing.T) {
+	playHeavy(t, "LIM-1", "limits/saves_never_end_on_a_slow_link.py")
+}
+
+func TestAnOverlayOutlivesItsPrivilege(t *testing.T) {
+	play(t, "PBR-2", "public/withdrawal_crashes_an_overlay.py")
+}
+
+func TestANodeThatIsCutOffTwiceLetsItsSleepersGo(t *testing.T) {
+	playHeavy(t, "KJ-33", "store/store_then_registry_cut.py")
+}
+
+func TestADetachedJobGoesOnAfterItsNodeDies(t *testing.T) {
+	playHeavy(t, "USX-5", "user/job_stands_still_after_a_crash.py")
+}
+
+func TestAContainerReachesItsActor(t *testing.T) {
+	playHeavy(t, "PBR-4", "public/docker_host_gateway.py")
+}
+
+func TestARouterThatDiesAfterAReloadIsRestarted(t *testing.T) {
+	playHeavy(t, "OUT-1", "public/router_dies_after_a_reload.py")
+}
+
+func TestShortRequestsAreServedOnAFullNode(t *testing.T) {
+	playHeavy(t, "LIM-2", "limits/short_requests_refused_on_a_full_node.py")
+}
+
+func TestBootsKeepTheBoundOnRAM(t *testing.T) {
+	playHeavy(t, "LIM-3", "limits/boots_pass_the_ram_bound.py")
+}
+
+func TestGrowthIsStoppedAfterAFailedSave(t *testing.T) {
+	playHeavy(t, "LIM-4", "limits/growth_is_not_stopped_after_a_failed_save.py")
+}
+
+func TestAPauseThatWaitsKeepsNoActorInRAM(t *testing.T) {
+	playHeavy(t, "LIM-5", "limits/pause_pins_a_stream_in_ram.py")
+}
+
+func TestAHalfClosedStreamOutlastsAWaitForRAM(t *testing.T) {
+	playHeavy(t, "LIM-6", "limits/half_closed_stream_cut_by_a_turn.py")
+}
+
+func TestAnUploadOutlastsAWaitForAWorker(t *testing.T) {
+	playHeavy(t, "LIM-7", "limits/upload_cut_while_boots_have_the_workers.py")
+}
+
+func TestANodeWithAFullDiskDoesNotStall(t *testing.T) {
+	playHeavy(t, "LIM-8", "limits/full_node_disk_stalls_the_node.py")
+}
+
+func TestARouterThatIsCutOffIsNotReady(t *testing.T) {
+	playHeavy(t, "OPN-5", "operator/cut_off_router_stays_ready.py")
+}
+
+func TestAnImageFitsThoughALayerHasALargeDeletedFile(t *testing.T) {
+	playHeavy(t, "OUT-4", "public/image_with_a_deleted_file.py")
+}
+
+func TestAContainerWithCommonSysctlsStarts(t *testing.T) {
+	playHeavy(t, "PBR-10", "public/docker_sysctl.py")
+}
+
+func TestTypeScriptTakesLargeHeaders(t *testing.T) {
+	play(t, "OUT-3", "public/typescript_large_headers.py")
+}
+
+func TestATinySendBufferCutsNoGuestOff(t *testing.T) {
+	play(t, "SUS-9", "suspects/small_send_buffer_cuts_a_guest_off.py")
 }
 
 // This bug is fixed. Its script stays, since no other rig runs two releases in one cluster.

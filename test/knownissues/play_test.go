@@ -28,7 +28,7 @@ const (
 	stopLimit = 20 * time.Second
 )
 
-// play runs a script that is expected to show a bug.
+// play runs a script that is expected to show a bug. Its arguments may follow its name.
 func play(t *testing.T, id, script string) {
 	t.Helper()
 	playWithin(t, id, script, lightLimit)
@@ -52,7 +52,7 @@ func playWithin(t *testing.T, id, script string, limit time.Duration) {
 		limit = min(limit, time.Until(deadline)-2*time.Minute) // Past its deadline, the whole program would panic.
 	}
 	ctx := rig.Context(t, limit)
-	output, err := run(ctx, t, filepath.Join("test/knownissues/testdata", script))
+	output, err := run(ctx, t, strings.Fields("test/knownissues/testdata/"+script)...)
 	t.Logf("%s", output)
 	switch verdict, saw := verdictOf(output); {
 	case verdict == "HOLDS":
