@@ -28,7 +28,7 @@ func (d Destination) noteFlaw(ctx context.Context, id actor.PackID) error {
 	return patiently(ctx, func() error { return d.put(ctx, flawOf(id), nil) })
 }
 
-var errDiskAway = errors.New("try again once its disk is back, or else grow by a backup and a restore")
+var errDiskAway = errors.New("try again once its disk is back, or move that file out of the store to give it up")
 
 // fill calls copyAll, which gives c all that a new store is to have, and returns the damage. Nothing mends that store afterwards.
 // So what the source's disk has kept failing is copied once more at the end, when a disk that was only away may be back.

@@ -22,4 +22,4 @@ A disk that stays away through both tries, while a cache has a part of each pack
 
 ## Cost
 
-A bad sector costs a growth or a restore 30 s more. A node with a pack that is unreadable from end to end must grow by a backup and a restore.
+A bad sector costs a growth or a restore 30 s more. A pack that is unreadable from end to end holds up a growth, until the operator moves its file away.
