@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
 	"github.com/torpor-dev/torpor/internal/storage/checkpoint/pack"
 	"github.com/torpor-dev/torpor/internal/storage/store"
@@ -12,6 +13,7 @@ import (
 
 // The forger changes any one byte, and mends the checksum.
 func TestNoForgeryIsAuthentic(t *testing.T) {
+	actor.NoteClusterFormat(actor.Format) // An object is the same in each format that can be read, so the next must be unreadable.
 	keys, err := trust.New(trust.NewSecret())
 	storetest.Must(t, err)
 	key := &pack.Key{1}
