@@ -153,7 +153,7 @@ func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot acto
 }
 
 // withRewind adds to the transaction of a rewind's step all that changes outside the record.
-func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
+func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownership.Step, accounts Accounts) error {
 	var holder passingHolder
 	if hold := string(s.Rewind.Hold); hold != "" {
 		resp, err := r.Read(ctx, kv.Get(hold))
@@ -197,7 +197,7 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		set.setWake(time.Now())
 	}
 	txn.Compare = append(txn.Compare, kv.Unchanged(schema.TimersKey(rec.UID), kv.One(resp, 0).GetModRevision()))
-	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling), pages)
+	ops := slices.Concat(set.writes(rec.UID, oldDueKey), accounts.announce(s.Event, rec, labelling), pages)
 	txn.Success = append(txn.Success, kv.Folded(ops)...)
 	return nil
 }

@@ -125,13 +125,25 @@ func TestARewindsEventHasLabels(t *testing.T) {
 	g := newTimerGuest(t)
 	webhook := actor.Webhook{URL: "http://hook.test", Events: []actor.EventType{actor.EventRewound}}
 	hook := must(g.r.Events().SetHook(g.ctx, "", webhook, true))
-	g.r.accounts.Store(new(must(g.r.Tenants().Owning(g.ctx, g.rec.ID))))
 	want := actor.Labelling{Labels: map[string]string{"plan": "pro"}, Expires: noon}
 	must(g.r.Run(g.ctx, kv.Put(labellingKey(g.rec.ID), kv.EncodeJSON(want))))
 	g.rewind()
 	events := must(kv.DecodeAll(first(g.r.Page(g.ctx, eventsOf(hook.ID), 10)), kv.DecodeJSON[actor.Event]))
 	equal(t, "the count of events", len(events), 1)
 	equal(t, "its labels and expiry", events[0].Data.Labelling, want)
+}
+
+// This registry does not watch the accounts, as if its copy were late.
+func TestAStepGivesEventsToAWebhookThatWasJustSet(t *testing.T) {
+	g := newTimerGuest(t)
+	newTenant(g.ctx, g.r, "acme", 0)
+	admins := must(g.r.Events().SetHook(g.ctx, "", actor.Webhook{Events: []actor.EventType{actor.EventRebooted}}, false))
+	acmes := must(g.r.Events().SetHook(g.ctx, "acme", actor.Webhook{Events: actor.EventTypes}, false))
+	packs := []actor.PackID{{Owner: g.rec.UID, Fence: g.rec.Fence}}
+	g.rec = must(bear(g.ctx, g.r, g.rec, actor.ForkTargets{Forks: []actor.ID{"acme-copy"}}, packs))
+	equal(t, "the events of the fork", must(g.r.Events().Status(g.ctx, &acmes)).Pending, int64(1))
+	g.apply(ownership.Reboot(g.rec, ownership.Checkpoint{}, actor.Reboot{}))
+	equal(t, "the events of the reboot", must(g.r.Events().Status(g.ctx, &admins)).Pending, int64(1))
 }
 
 func TestTheHoldOfARewindThatNeverBeganRunsOut(t *testing.T) {

@@ -101,10 +101,13 @@ func (st Steps) complete(ctx context.Context, txn *pb.TxnRequest, s ownership.St
 			return st.unlessApplied(ctx, s, err)
 		}
 	}
-	if s.Rewind != nil {
-		return st.r.withRewind(ctx, txn, s)
+	accounts, err := st.accountsFor(ctx, s)
+	if err != nil {
+		return err
 	}
-	accounts := st.r.Tenants().Known()
+	if s.Rewind != nil {
+		return st.r.withRewind(ctx, txn, s, accounts)
+	}
 	txn.Success = append(accounts.announce(s.Event, s.Record, actor.Labelling{}), txn.Success...)
 	switch {
 	case s.ForkPlan != nil:
@@ -117,6 +120,18 @@ func (st Steps) complete(ctx context.Context, txn *pb.TxnRequest, s ownership.St
 		return st.r.withNewFallback(ctx, txn, s)
 	}
 	return nil
+}
+
+// accountsFor reads the accounts whose webhooks a step's events go to, if it has any. Known may lack a webhook that has been confirmed.
+func (st Steps) accountsFor(ctx context.Context, s ownership.Step) (Accounts, error) {
+	ids := []actor.ID{s.Record.ID}
+	switch {
+	case s.ForkPlan != nil:
+		ids = append(ids, s.ForkPlan.Forks...)
+	case s.Event == "":
+		return nil, nil
+	}
+	return st.r.Tenants().Owning(ctx, ids...)
 }
 
 // unlessApplied returns the refusal of a step, or nil if its record has moved on. An earlier copy of the step may be the cause of both,
