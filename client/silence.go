@@ -32,12 +32,13 @@ func (c *Client) AwaitSilence(ctx context.Context, other func(turn int) *Client)
 	return false
 }
 
-// isSilent reports whether a health check times out. A router that refuses connections
+// isSilent reports whether a health check times out, or finds no way to the router. A router that refuses connections
 // is not silent: it may be stopping, and still answer the requests that it has.
 func (c *Client) isSilent(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeEvery)
 	defer cancel()
-	return c.Healthy(ctx) != nil && ctx.Err() != nil
+	err := c.Healthy(ctx)
+	return err != nil && ctx.Err() != nil || wait.IsUnreachable(err)
 }
 
 // watchRouter moves a retrying client on from a router that falls silent, and calls giveUp.

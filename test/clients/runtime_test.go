@@ -48,6 +48,53 @@ print((1, 15) in found)
 	rig.Equal(t, "whether a connection has keepalives", printed, "True")
 }
 
+// The first router's queue of connections is full, so it answers no SYN, like a machine that has died.
+func TestPythonHeedsACancellationWhileItConnects(t *testing.T) {
+	_, printed := runProgram(t, pythonProject(t), "venv/bin/python", "cancelled.py", `
+import asyncio, socket, httpx, torpor._routers as module
+module.CONNECT_TIMEOUT = 3600
+dead = socket.create_server(("127.0.0.1", 0), backlog=0)
+queued = socket.create_connection(dead.getsockname())
+async def main():
+    routers = module.Routers(["http://127.0.0.1:%d" % dead.getsockname()[1]], None, 60)
+    call = asyncio.create_task(routers.open(httpx.Request("GET", routers.url(0))))
+    await asyncio.sleep(0.5)
+    call.cancel()
+    await asyncio.wait([call])
+    print(call.cancelled(), await routers._is_silent(0))
+asyncio.run(main())
+`)
+	rig.Equal(t, "whether the call was cancelled, and the router silent", printed, "True True")
+}
+
+func TestPythonTakesAnUnreachableRouterForSilent(t *testing.T) {
+	_, printed := runProgram(t, pythonProject(t), "venv/bin/python", "unreachable.py", `
+import asyncio, errno, socket, torpor._routers as module
+module.PROBE_EVERY = 3600
+for failure in errno.EHOSTUNREACH, errno.ECONNREFUSED:
+    def connect(*_):
+        raise OSError(failure, "no connection")
+    socket.socket.connect = connect
+    print(asyncio.run(module.Routers(["http://127.0.0.1:1"], None, 60)._is_silent(0)), end=" ")
+`)
+	rig.Equal(t, "whether an unreachable router is silent, and one that refuses", printed, "True False")
+}
+
+func TestTypeScriptTakesAnUnreachableRouterForSilent(t *testing.T) {
+	_, printed := runProgram(t, typeScriptProject(t), "node", "unreachable.mjs", `
+import { once } from 'node:events'
+const { Routers } = await import(new URL('routers.js', import.meta.resolve('@torpor-dev/client')))
+globalThis.fetch = async (url) => {
+  if (url.includes('gone')) throw new TypeError('fetch failed', { cause: { code: 'EHOSTUNREACH' } })
+  return new Response('ok')
+}
+const routers = new Routers(['http://gone.test', 'http://well.test'], Infinity), attempt = new AbortController()
+await routers.watch(0, attempt, once(attempt.signal, 'abort'))
+console.log(routers.url(routers.turn))
+`)
+	rig.Equal(t, "the router in use", printed, "http://well.test")
+}
+
 func TestTypeScriptAbortsAStreamAfterACollection(t *testing.T) {
 	_, printed := runProgram(t, typeScriptProject(t), "node --expose-gc", "abort.mjs", `
 import { setTimeout as sleep } from 'node:timers/promises'

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import socket
 import ssl
@@ -37,6 +38,16 @@ async def _keep_alive(event: str, info: dict[str, Any]) -> None:
                     opened.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), KEEPALIVE_EVERY)
 
 
+def _is_unreachable(error: BaseException | None) -> bool:
+    """Whether the network has said that it cannot reach an address. A connection that exists goes on waiting all the same."""
+    if error is None:
+        return False
+    if isinstance(error, OSError) and error.errno in (errno.EHOSTUNREACH, errno.ENETUNREACH, errno.EHOSTDOWN):
+        return True
+    attempts = getattr(error, "exceptions", None)  # A name with several addresses gives a group of errors.
+    return all(map(_is_unreachable, attempts)) if attempts else _is_unreachable(error.__cause__ or error.__context__)
+
+
 class Routers:
     """Keeps to one router until that fails, because requests stay in order best if they go through the same one."""
 
@@ -67,9 +78,27 @@ class Routers:
             limits = httpx.Limits(max_connections=None, max_keepalive_connections=64, keepalive_expiry=240)
             self._pool = httpx.AsyncHTTPTransport(verify=self._tls, limits=limits)
             self._loop = loop
-        request.extensions = {"timeout": {"connect": CONNECT_TIMEOUT}, "trace": _keep_alive}
+        caller = asyncio.current_task()
+        assert caller is not None
+        cancellations = caller.cancelling()
+
+        def raise_if_cancelled() -> None:
+            """While it connects, anyio 3 swallows a cancellation, or turns it into a failure to connect."""
+            if caller.cancelling() > cancellations:
+                raise asyncio.CancelledError
+
+        async def trace(event: str, info: dict[str, Any]) -> None:
+            await _keep_alive(event, info)
+            if event == "http11.send_request_headers.started":
+                raise_if_cancelled()
+
+        request.extensions = {"timeout": {"connect": CONNECT_TIMEOUT}, "trace": trace}
         # anyio 3 leaves a task that has connected marked as being cancelled, which breaks asyncio.timeout. So this gets its own task.
-        response = await asyncio.create_task(self._pool.handle_async_request(request))
+        try:
+            response = await asyncio.create_task(self._pool.handle_async_request(request))
+        except Exception:
+            raise_if_cancelled()
+            raise
         response.request = request
         return response
 
@@ -117,6 +146,6 @@ class Routers:
                 await response.aread()
         except TimeoutError:
             return True
-        except BROKEN:
-            pass  # A router that refuses connections may be stopping, and still answer the requests that it has.
+        except BROKEN as error:
+            return _is_unreachable(error)  # A router that refuses connections may be stopping, and still answer the requests that it has.
         return False

@@ -62,9 +62,11 @@ export class Routers {
       const response = await fetch(this.url(turn) + '/healthz', { redirect: 'manual', signal: AbortSignal.any([signal, timeout]) })
       await response.arrayBuffer()
       return false
-    } catch {
+    } catch (error) {
       signal.throwIfAborted()
-      return timeout.aborted // A router that refuses connections may be stopping, and still answer the requests that it has.
+      // A router that refuses connections may be stopping, and still answer the requests that it has.
+      const code = (error as { cause?: { code?: string } }).cause?.code ?? ''
+      return timeout.aborted || ['EHOSTUNREACH', 'ENETUNREACH', 'EHOSTDOWN'].includes(code)
     }
   }
 }
