@@ -175,6 +175,9 @@ func (r *router) watch(ctx context.Context, log *slog.Logger) {
 		r.answered.Store(false)
 		probing, cancel := context.WithTimeout(ctx, r.timeout)
 		answer, err := r.client.Do(probing, http.MethodGet, "/readyz", nil, nil)
+		if wait.IsUnreachable(err) {
+			<-probing.Done() // It counts as a probe that got no answer, and takes as long.
+		}
 		now := unreachable
 		switch {
 		case err == nil:

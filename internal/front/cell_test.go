@@ -3,8 +3,11 @@ package front
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -37,4 +40,27 @@ func TestARouterThatMissesProbesIsSilentOnlyIfItAnswersNoCall(t *testing.T) {
 		return nil, probe.Context().Err()
 	}))
 	r.watch(ctx, slog.New(slog.DiscardHandler))
+}
+
+func TestARouterIsSilentIfItIsUnreachableButNotIfItRefuses(t *testing.T) {
+	for failure, want := range map[error]bool{syscall.EHOSTUNREACH: true, syscall.ENETUNREACH: true, syscall.ECONNREFUSED: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r, err := newRouter(Cell{}, "http://router")
+			check(t, err)
+			r.timeout = probeTimeout
+			r.transport().RegisterProtocol("http", roundTripper(func(*http.Request) (*http.Response, error) {
+				if r.heard.Load() == nil {
+					return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+				}
+				return nil, &net.OpError{Op: "dial", Err: failure}
+			}))
+			go r.watch(t.Context(), slog.New(slog.DiscardHandler))
+			for _, want := range []bool{false, want} {
+				time.Sleep(4 * time.Second)
+				if isSilent := (*r.heard.Load()).Err() != nil; isSilent != want {
+					t.Fatalf("with %q its silence is %t", failure, isSilent)
+				}
+			}
+		})
+	}
 }

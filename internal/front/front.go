@@ -34,6 +34,13 @@ const (
 	stopWait = 30 * time.Second
 )
 
+// A router breaks an answer off if the front takes none of it for a minute. The kernel lets bytes move on only when a part of a buffer
+// is free, which takes a slow client minutes if the buffer has grown large. So these bound the two buffers. They are judgements.
+const (
+	unsentToClient = 64 << 10
+	unreadFromCell = 512 << 10
+)
+
 // Config describes a front.
 type Config struct {
 	Cells []Cell
@@ -64,6 +71,7 @@ func Serve(ctx context.Context, socket net.Listener, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	l.MaxUnsent = unsentToClient
 	if cfg.TLSCert != "" {
 		if l.TLS, err = listener.LoadTLS(cfg.TLSCert, cfg.TLSKey, cfg.Log); err != nil {
 			return errors.Join(err, l.Close())
@@ -112,8 +120,8 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // serve returns an error only if it has written nothing.
 func (f *front) serve(w http.ResponseWriter, r *http.Request) error {
-	call := &call{w: w, r: r, arrived: time.Now()}
-	holding, cancel := context.WithDeadline(r.Context(), call.arrived.Add(max(waitOf(r), leastWait)))
+	call := &call{w: w, r: r, arrived: listener.ConnOf(r).Arrived()}
+	holding, cancel := context.WithDeadline(r.Context(), deadlineOf(r, call.arrived))
 	defer cancel()
 	var err error
 	if call.cell, err = f.route(holding, r); err != nil {
@@ -123,6 +131,11 @@ func (f *front) serve(w http.ResponseWriter, r *http.Request) error {
 		return f.createTenant(holding, call, name)
 	}
 	return call.pass(holding)
+}
+
+// deadlineOf returns the time until which the front may hold a request.
+func deadlineOf(r *http.Request, arrived time.Time) time.Time {
+	return arrived.Add(max(waitOf(r), leastWait))
 }
 
 // waitOf returns a request's Torpor-Wait. It leaves a wrong one for the cell to refuse.

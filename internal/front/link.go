@@ -87,6 +87,7 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if l, ok := ctx.Value(dialedKey{}).(*link); ok && err == nil {
 		l.socket = conn.(*net.TCPConn)
+		_ = l.socket.SetReadBuffer(unreadFromCell) // This fails only if the socket is closed.
 	}
 	return conn, err
 }

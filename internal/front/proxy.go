@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -40,6 +41,10 @@ type call struct {
 
 	link *link
 	sent bool
+	// hasEnded is set once the body has been read to its end.
+	hasEnded atomic.Bool
+	// withheld is the refusal of a call to a guest whose last bytes were not sent.
+	withheld atomic.Pointer[error]
 }
 
 var (
@@ -55,7 +60,7 @@ func (c *call) pass(holding context.Context) (err error) {
 		return err
 	}
 	defer c.breakOffIfStranded()()
-	if guestPath.MatchString(c.r.URL.Path) && !e2b.Handles(c.r) && c.r.Header.Get(peer.HeaderKey) == "" {
+	if c.isForGuest() && c.r.Header.Get(peer.HeaderKey) == "" {
 		c.r.Header.Set(peer.HeaderKey, rand.Text()) // If the cell falls silent, the client needs this id to find out what happened.
 	}
 	client := listener.ConnOf(c.r)
@@ -82,18 +87,59 @@ func (c *call) pass(holding context.Context) (err error) {
 		ErrorLog:       quiet,
 	}
 	r := *c.r
-	r.Body = io.NopCloser(r.Body) // The proxy's close would wait for the rest of the body.
-	proxy.ServeHTTP(c.w, &r)      // If the answer breaks off, this panics, and so breaks the client's connection.
+	r.Body = io.NopCloser(checkedBody{c}) // The proxy's close would wait for the rest of the body.
+	proxy.ServeHTTP(c.w, &r)              // If the answer breaks off, this panics, and so breaks the client's connection.
 	if endsAtClose {
 		client.ResetOnClose(false)
 	}
 	switch {
 	case errors.Is(err, errTunneled):
 		return nil
-	case err != nil && !c.sent:
+	case err != nil && c.withheld.Load() != nil:
+		return *c.withheld.Load()
+	case err != nil && !c.sent && actor.CodeOf(err) != actor.NotDelivered:
 		return actor.Errorf(actor.BadRequest, "this request cannot be passed on: %.200v", err)
 	}
 	return err
+}
+
+// isForGuest reports whether the call is of the kind that a router reads whole before it acts.
+func (c *call) isForGuest() bool { return guestPath.MatchString(c.r.URL.Path) && !e2b.Handles(c.r) }
+
+var (
+	errHungUp  = actor.Errorf(actor.NotDelivered, "the client hung up before the front had passed the call on")
+	errOverdue = actor.Errorf(actor.NotDelivered, "the call's wait was over before the front had passed it on: try again")
+)
+
+// checkWanted refuses a call that its client may have given up, as after a stall of the front. The cell would take it for a fresh one.
+func (c *call) checkWanted(arrived time.Time) error {
+	switch {
+	case listener.ConnOf(c.r).HasHungUp():
+		return errHungUp
+	case time.Now().After(deadlineOf(c.r, arrived)):
+		return errOverdue
+	}
+	return nil
+}
+
+// checkedBody is a call's body, whose last bytes go on only if the call is still wanted.
+type checkedBody struct{ c *call }
+
+func (b checkedBody) Read(p []byte) (int, error) {
+	n, err := b.c.r.Body.Read(p)
+	if err != io.EOF || b.c.hasEnded.Swap(true) {
+		return n, err
+	}
+	// As at a router, the time of an upload is the client's own.
+	refusal := b.c.checkWanted(listener.ConnOf(b.c.r).Arrived())
+	switch {
+	case refusal != nil && b.c.isForGuest():
+		b.c.withheld.Store(&refusal)
+		return 0, refusal
+	case refusal == errHungUp: // Any other body may be a stream, which the cell has begun to act on, and takes at its own pace.
+		return 0, refusal
+	}
+	return n, err
 }
 
 // rewrite undoes what the proxy would change in a request, since a guest gets it as it was sent.
@@ -121,12 +167,15 @@ func (c *call) rewrite(p *httputil.ProxyRequest) {
 		}
 		out.Header.Set("X-Forwarded-Proto", scheme)
 	}
-	// E2B's calls have a default wait of their own, and a wrong wait is for the cell to refuse.
+	wait := waitOf(in)
 	asked := in.Header.Get(peer.HeaderWait)
-	wait, err := time.ParseDuration(asked)
-	isKnown := asked == "" && !e2b.Handles(in) || err == nil && wait == waitOf(in)
+	parsed, err := time.ParseDuration(asked)
+	isKnown := asked == "" || err == nil && parsed == wait // A wrong wait is for the cell to refuse.
+	if asked == "" && e2b.Handles(in) {
+		wait, isKnown = e2b.SandboxWait(in) // E2B's other calls have defaults that only the cell knows.
+	}
 	if held := time.Since(c.arrived); isKnown && held > retryEvery {
-		out.Header.Set(peer.HeaderWait, max(0, waitOf(in)-held).Round(time.Millisecond).String())
+		out.Header.Set(peer.HeaderWait, max(0, wait-held).Round(time.Millisecond).String())
 	}
 }
 
@@ -158,6 +207,9 @@ func (c *call) breakOffIfStranded() (stop func()) {
 func (c *call) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx, detach := c.link.router.untilSilent(r.Context())
 	defer detach()
+	if err := c.checkWanted(c.arrived); err != nil {
+		return nil, err
+	}
 	c.sent = true
 	answer, err := c.link.RoundTrip(r.WithContext(ctx))
 	if err != nil {

@@ -135,8 +135,15 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DSG-5](DSG-5.md): A fork or a rewind of a locked actor repeated its outbound call at every request.
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
+- [FRO-1](FRO-1.md): A front that had stalled delivered requests whose clients had gone.
+- [FRO-2](FRO-2.md): A front that had stalled delivered a request long after its wait.
+- [FRO-3](FRO-3.md): Forks, reboots, rewinds and crashes just after a webhook was set gave no event.
+- [FRO-4](FRO-4.md): Calls through a front hung if their router had become unreachable.
 - [FRO-5](FRO-5.md): A front with TLS ended a broken answer cleanly for a client of HTTP/1.0.
 - [FRO-6](FRO-6.md): Behind nginx, a `runCode` that was cut succeeded with a part of its output.
+- [FRO-7](FRO-7.md): Python's client ignored a cancellation while it connected.
+- [FRO-8](FRO-8.md): The clients hung on a router that had become unreachable.
+- [FRO-9](FRO-9.md): Through a front, the answer of a slow but steady reader was broken off.
 - [FST-1](FST-1.md): A restore made a cluster of a backup that a prune was deleting.
 - [FST-2](FST-2.md): A prune lowered the counters of the next restore.
 - [FST-3](FST-3.md): A node that took its lease during `build retire` booted guests on that build.

@@ -88,6 +88,12 @@ func (c *Conn) Arrived() time.Time {
 	return processStart.Add(time.Duration(min(arrived+moment(kernelTick), now())))
 }
 
+// HasHungUp reports whether the client's FIN or reset has reached this machine. A request's context ends only once that has been read.
+func (c *Conn) HasHungUp() bool {
+	info, _ := c.socket.info()
+	return info.State != unix.BPF_TCP_ESTABLISHED
+}
+
 // SetActor says which actor the request is for. It then holds up only the requests for that actor, just as it will in the
 // router's queue, and is never overtaken. So it may wait for the registry before it takes its place.
 func (c *Conn) SetActor(id actor.ID) { c.actor.Store(&id) }

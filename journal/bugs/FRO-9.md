@@ -1,0 +1,21 @@
+# FRO-9. Through a front, the answer of a slow but steady reader was broken off
+
+## How it showed
+
+A model that tested fronts and proxies found it. An answer of 40 MiB ended after 11 MB, for a client that read 5 KiB a second.
+
+## Cause
+
+The front's buffers grew to megabytes, and the kernel moves bytes on only when a good part of one is free. So the router saw nothing taken for a minute.
+
+## Fix
+
+The front keeps at most 64 KiB unsent for a client, and bounds the receive buffer of a link to 512 KiB. The first try set the former on the listening socket, which missed connections that were queued already.
+
+## Test
+
+    go test ./internal/front -run TestAFrontReadsLittleAheadOfItsClient
+
+## Cost
+
+One answer comes from a cell at no more than about 512 KiB for each round trip, or 208 KiB where `net.core.rmem_max` has its older default. That is by calculation, and matters only for a distant cell.
