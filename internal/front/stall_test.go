@@ -68,8 +68,10 @@ func TestACallThatWasGivenUpDuringAStallIsNotDelivered(t *testing.T) {
 				default:
 					stall()
 				}
-				// After a stall, net/http may not notice in time that the client has gone.
-				front.ServeHTTP(w, r.WithContext(context.WithoutCancel(r.Context())))
+				// After a stall, net/http may not notice in time that the client has gone. The proxy would ask it, if the context could never end.
+				ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+				defer cancel()
+				front.ServeHTTP(w, r.WithContext(ctx))
 			})
 			c := f.connect(a.tokenOf("acme"))
 			c.send("GET /v1/actors/acme-x/http/ HTTP/1.1", "\r\n")
