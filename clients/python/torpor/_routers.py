@@ -80,11 +80,12 @@ class Routers:
             self._loop = loop
         caller = asyncio.current_task()
         assert caller is not None
-        cancellations = caller.cancelling()
+        count_cancellations = caller.cancelling
+        earlier = count_cancellations()
 
         def raise_if_cancelled() -> None:
             """While it connects, anyio 3 swallows a cancellation, or turns it into a failure to connect."""
-            if caller.cancelling() > cancellations:
+            if count_cancellations() > earlier:
                 raise asyncio.CancelledError
 
         async def trace(event: str, info: dict[str, Any]) -> None:
