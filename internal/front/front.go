@@ -38,7 +38,7 @@ const (
 // is free, which takes a slow client minutes if the buffer has grown large. So these bound the two buffers. They are judgements.
 const (
 	unsentToClient = 64 << 10
-	unreadFromCell = 512 << 10
+	unreadFromCell = 64 << 10
 )
 
 // Config describes a front.

@@ -10,7 +10,9 @@ The front's buffers grew to megabytes, and the kernel moves bytes on only when a
 
 ## Fix
 
-The front keeps at most 64 KiB unsent for a client, and bounds the receive buffer of a link to 512 KiB. The first try set the former on the listening socket, which missed connections that were queued already.
+The front keeps at most 64 KiB unsent for a client, and bounds the receive buffer of a link to 64 KiB.
+With 512 KiB, readers of 5 and 6 KiB a second were still broken off. The test passes with either, so only the tester's readers, which take two minutes, showed that.
+The first try set the former on the listening socket, which missed connections that were queued already.
 
 ## Test
 
@@ -18,4 +20,4 @@ The front keeps at most 64 KiB unsent for a client, and bounds the receive buffe
 
 ## Cost
 
-One answer comes from a cell at no more than about 512 KiB for each round trip, or 208 KiB where `net.core.rmem_max` has its older default. That is by calculation, and matters only for a distant cell.
+One answer comes from a cell at no more than about 100 KiB for each round trip: 100 MB a second at 1 ms, and 2 MB at 50 ms. That is by calculation, and was not measured.
