@@ -176,6 +176,7 @@ func (p *Pool) keepSpare() {
 	for {
 		s, err := p.create(context.Background(), p.current)
 		if err == nil {
+			s.spareProcesses = len(s.group.Processes())
 			p.ready.Add(1)
 			select {
 			case p.spares <- s:
@@ -218,12 +219,16 @@ func (p *Pool) delayReplacement() {
 	}
 }
 
-// take returns a spare if one is ready, and a new sandbox otherwise.
+// take returns a spare if one is ready and whole, and a new sandbox otherwise.
 func (p *Pool) take(ctx context.Context, build string) (*Sandbox, error) {
 	if build == p.current {
 		select {
 		case s := <-p.spares:
-			return s, nil
+			if len(s.group.Processes()) >= s.spareProcesses {
+				return s, nil
+			}
+			p.cfg.Log.Warn("a pre-warmed sandbox has lost a process, so a new one takes its place")
+			s.Kill()
 		default:
 		}
 	}

@@ -2,6 +2,7 @@ package gvisor
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"regexp"
 	"slices"
@@ -95,6 +96,44 @@ func TestAnImageThatTheSentryRefusesIsUnrestorable(t *testing.T) {
 	if _, err := r.start(&saved); !errors.Is(err, actor.ErrUnrestorable) {
 		t.Errorf("the restore of half a state: %v", err)
 	}
+}
+
+// killUmounter kills the helper that a sandbox needs to finish its setup, and waits for its end.
+func killUmounter(t *testing.T, s *Sandbox) {
+	t.Helper()
+	pids := s.group.Processes()
+	i := slices.IndexFunc(pids, func(pid int) bool {
+		command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		return strings.Contains(string(command), "umounter") && pid != s.sentry.pid && !strings.Contains(string(command), "umounter-fd")
+	})
+	if i < 0 {
+		t.Fatal("the sandbox has no umounter")
+	}
+	check(t, syscall.Kill(pids[i], syscall.SIGKILL))
+	eventually(t, "the umounter has ended", func() bool {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pids[i]))
+		return strings.Contains(string(stat), ") Z ")
+	})
+}
+
+func TestADeadHelperIsNotBlamedOnTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, Config{})
+	saved := r.boot().sleep()
+	offer := func(processesLost int) {
+		s, err := r.pool.create(t.Context(), r.pool.current)
+		check(t, err)
+		s.spareProcesses = len(s.group.Processes()) - processesLost
+		killUmounter(t, s)
+		r.pool.spares = make(chan *Sandbox, 1)
+		r.pool.spares <- s
+	}
+	offer(1) // The pool sees no loss, as if the helper died just after it had looked.
+	if _, err := r.start(&saved); err == nil || errors.Is(err, actor.ErrUnrestorable) {
+		t.Errorf("the restore in a sandbox with no helper: %v", err)
+	}
+	offer(0)
+	r.restore(saved)
 }
 
 // The sentry is stopped by a signal, so it hangs. That is its own fault only once it waits for nothing else.

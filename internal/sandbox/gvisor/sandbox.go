@@ -29,6 +29,9 @@ type Sandbox struct {
 	maxThreads int      // maxThreads bounds the sandbox's threads on the host.
 	onGrowth   func()   // onGrowth is called each time that the guest has grown by checkPoolEvery.
 
+	// spareProcesses is how many processes the sandbox had when it became a spare.
+	spareProcesses int
+
 	taken    atomic.Bool  // taken is set when Start picks this sandbox, which is then no longer a spare.
 	started  atomic.Bool  // started is set once the guest has been booted or restored.
 	oomScore atomic.Int64 // oomScore is what setOOMScore last added to the sentry's score.
@@ -302,12 +305,17 @@ func (s *Sandbox) supervise() error {
 	return s.group.Remove()
 }
 
+// setupFailed is the status of gVisor's util.Fatalf, which only the sentry's own setup calls. That says nothing about a guest.
+const setupFailed = 128
+
 // exitCause returns the reason for the exit of a sentry that the node did not kill.
 func (s *Sandbox) exitCause(status unix.WaitStatus) error {
 	output := s.sentry.crashOutput()
 	switch {
 	case output == initOutOfMemory, s.started.Load() && s.group.OOMKilled():
 		return s.outOfMemory()
+	case output != "" && status.ExitStatus() == setupFailed:
+		return fmt.Errorf("the sandbox could not set itself up: %s", output)
 	case output != "":
 		return fmt.Errorf("%w: %s", errSentryFailed, output)
 	case status.Signaled():
