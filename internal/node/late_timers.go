@@ -25,7 +25,11 @@ type LateAnswer struct {
 // AnswerKeeper is an Instance whose kernel can keep the timers of answers. An older sandbox build keeps none.
 type AnswerKeeper interface {
 	// AwaitAnswers names the requests that are open on some connections from Dial. Every later cut remembers that.
-	AwaitAnswers(map[actor.Seq]net.Conn)
+	// serial is the one of them that holds up the next, or zero.
+	AwaitAnswers(conns map[actor.Seq]net.Conn, serial actor.Seq)
+	// HandlerAtWork reports whether the guest has neither answered nor closed such a serial request. It first adds ran to the time
+	// that each has had, and leaves out those that have had limit.
+	HandlerAtWork(ran, limit time.Duration) (bool, error)
 	// TakeLateAnswers returns the answers to such requests that the guest has written since its last call.
 	TakeLateAnswers() ([]LateAnswer, error)
 }
@@ -33,14 +37,18 @@ type AnswerKeeper interface {
 // awaitAnswers tells the guest's kernel of those of some requests that have a connection and no response.
 func awaitAnswers(instance Instance, open ...*exchange) {
 	conns := map[actor.Seq]net.Conn{}
+	var serial actor.Seq
 	for _, x := range open {
 		if h := x.header.Load(); h != nil && !h.done.Load() && !x.answerAwaited.Load() {
 			conns[x.entry.Seq] = h.Conn
+			if !x.concurrent {
+				serial = x.entry.Seq
+			}
 			defer x.answerAwaited.Store(true)
 		}
 	}
 	if keeper, ok := instance.(AnswerKeeper); ok && len(conns) > 0 {
-		keeper.AwaitAnswers(conns)
+		keeper.AwaitAnswers(conns, serial)
 	}
 }
 

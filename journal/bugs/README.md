@@ -658,6 +658,9 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [RCR-4](RCR-4.md): A request that a pause had cut ran again after a crash, and was in neither list.
 - [RCR-1](RCR-1.md): A request ran after one that had reached another router later, since its node forgave the delay.
 - [REA-1](REA-1.md): A pipelined request ran after a later one of its own burst.
+- [REA-2](REA-2.md): After a crash, a split serial request ran beside the next one.
+- [REA-3](REA-3.md): A spare sandbox's dead helper was blamed on the actor's memory.
+- [REA-4](REA-4.md): A serial request that a stop or `--max-busy` had cut ran beside the next one.
 - [REC-1](REC-1.md): A repeat of a rewind or a reboot took effect again if another had come between.
 - [REC-2](REC-2.md): A session said that undone answers still held.
 - [REC-4](REC-4.md): One request with an issued token stalled a router that could not reach the registry.

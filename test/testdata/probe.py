@@ -106,7 +106,11 @@ class Handler(http.server.BaseHTTPRequestHandler):
             with lock:
                 unanswered -= 1  # the runtime will give this call up, so later ones do not overlap it
             print("the call is stuck", flush=True)
-            threading.Event().wait()
+            self.close_connection = True
+            try:
+                return self.rfile.read()  # the next request waits for this handler, so it ends with its connection
+            except OSError:
+                return
         if self.arg("say"):
             print(self.arg("say"), flush=True)
         time.sleep(float(self.arg("sleep", 0)))

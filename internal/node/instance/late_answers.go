@@ -10,12 +10,17 @@ import (
 )
 
 // AwaitAnswers implements node.AnswerKeeper.
-func (inst *instance) AwaitAnswers(conns map[actor.Seq]net.Conn) {
+func (inst *instance) AwaitAnswers(conns map[actor.Seq]net.Conn, serial actor.Seq) {
 	requests := map[uint64]network.Connection{}
 	for seq, c := range conns {
 		requests[uint64(seq)] = c.(*conn).Connection()
 	}
-	inst.sandbox.AwaitAnswers(requests)
+	inst.sandbox.AwaitAnswers(requests, uint64(serial))
+}
+
+// HandlerAtWork implements node.AnswerKeeper.
+func (inst *instance) HandlerAtWork(ran, limit time.Duration) (bool, error) {
+	return inst.sandbox.HandlerAtWork(ran, limit)
 }
 
 // TakeLateAnswers implements node.AnswerKeeper.

@@ -1,6 +1,10 @@
 package gvisor
 
-import "github.com/torpor-dev/torpor/internal/sandbox/network"
+import (
+	"time"
+
+	"github.com/torpor-dev/torpor/internal/sandbox/network"
+)
 
 // This file implements network.Kernel. The guest sees nothing of these questions, and need not run.
 
@@ -45,17 +49,29 @@ func (s *Sandbox) KeepsUnread() bool {
 }
 
 // AwaitAnswers has the timers in the answers on some connections kept, even if nobody reads them.
-// Each key names a request, and is not zero. The other end is patch 0720-late-answers.
-func (s *Sandbox) AwaitAnswers(requests map[uint64]network.Connection) {
+// Each key names a request, and is not zero. serial is the key that HandlerAtWork follows, or zero.
+// The other ends are patches 0720-late-answers and 0730-cut-handlers.
+func (s *Sandbox) AwaitAnswers(requests map[uint64]network.Connection, serial uint64) {
 	type openRequest struct {
 		connectionArg
 		Request uint64
+		Serial  bool
 	}
 	var args []openRequest
 	for request, c := range requests {
-		args = append(args, openRequest{connectionArgOf(c), request})
+		args = append(args, openRequest{connectionArgOf(c), request, request == serial})
 	}
 	_ = s.ask("AwaitAnswers", args, nil) // The next save reports a sandbox that has failed.
+}
+
+// HandlerAtWork reports whether the guest has neither answered nor closed a serial request of AwaitAnswers, before or since a restore.
+// It first adds ran to the time that each has had, and leaves out those that have had limit. An older build knows of none.
+func (s *Sandbox) HandlerAtWork(ran, limit time.Duration) (atWork bool, _ error) {
+	err := s.ask("HandlerAtWork", struct{ Ran, Limit time.Duration }{ran, limit}, &atWork)
+	if _, refused := err.(refusal); refused {
+		return false, nil
+	}
+	return atWork, err
 }
 
 // LateAnswer is the timers of an answer to a request of AwaitAnswers.
