@@ -62,3 +62,23 @@ await reading
 `)
 	rig.Equal(t, "the end of the reading", printed, "AbortError")
 }
+
+func TestPythonLosesNoCancellationWhileItConnects(t *testing.T) {
+	_, printed := runProgram(t, pythonProject(t), "venv/bin/python", "cancel.py", `
+import asyncio, socket, torpor
+async def main():
+    silent = socket.create_server(("127.0.0.1", 0))
+    for turns in range(40):
+        async with torpor.AsyncClient("http://127.0.0.1:%d" % silent.getsockname()[1], "token", retry_for=3600) as client:
+            call = asyncio.create_task(client.session("a").status())
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            call.cancel()
+            await asyncio.wait([call], timeout=60)
+            if not call.cancelled():
+                return print("the call went on after", turns, "turns")
+    print("all ended")
+asyncio.run(main())
+`)
+	mentions(t, "what it printed", printed, "all ended")
+}

@@ -67,7 +67,17 @@ class Routers:
             limits = httpx.Limits(max_connections=None, max_keepalive_connections=64, keepalive_expiry=240)
             self._pool = httpx.AsyncHTTPTransport(verify=self._tls, limits=limits)
             self._loop = loop
-        request.extensions = {"timeout": {"connect": CONNECT_TIMEOUT}, "trace": _keep_alive}
+        caller = asyncio.current_task()
+        assert caller
+        cancellations = caller.cancelling()
+
+        async def trace(event: str, info: dict[str, Any]) -> None:
+            await _keep_alive(event, info)
+            # anyio swallows a cancellation that comes just as it has connected.
+            if event == "http11.send_request_headers.started" and caller.cancelling() > cancellations:
+                raise asyncio.CancelledError
+
+        request.extensions = {"timeout": {"connect": CONNECT_TIMEOUT}, "trace": trace}
         # anyio 3 leaves a task that has connected marked as being cancelled, which breaks asyncio.timeout. So this gets its own task.
         response = await asyncio.create_task(self._pool.handle_async_request(request))
         response.request = request
