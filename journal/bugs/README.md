@@ -868,3 +868,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USX-12](USX-12.md): Three slips succeeded, and gave more than was asked for.
 - [USX-13](USX-13.md): In TypeScript, a `wait()` beside a reader of `output()` garbled the stream.
 - [XCL-1](XCL-1.md): Python's client lost a cancellation that came just as it had connected.
+- [XCL-2](XCL-2.md): After Python's `close()`, a `run` returned a part of its output with no error.

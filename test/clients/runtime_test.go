@@ -82,3 +82,17 @@ asyncio.run(main())
 `)
 	mentions(t, "what it printed", printed, "all ended")
 }
+
+func TestPythonGivesNoPartOfAResultOnceItsClientIsClosed(t *testing.T) {
+	_, printed := runProgram(t, pythonProject(t), "venv/bin/python", "closed.py", `
+import sys, torpor
+with torpor.Client() as client:
+    process = client.session(sys.argv[1]).start("sleep 3000")
+for read in process.wait, lambda: list(process.output()):
+    try:
+        print(read())
+    except torpor.TorporError as error:
+        print(error.code)
+`)
+	mentions(t, "what it printed", printed, "unconfirmed\nunconfirmed")
+}

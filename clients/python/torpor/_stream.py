@@ -10,7 +10,7 @@ import struct
 from collections.abc import Mapping
 from typing import Any
 
-from ._errors import AgentError, TorporError, after_beginning
+from ._errors import AgentError, TorporError, after_beginning, unconfirmed
 from ._guest import Backoff, Body, Guest
 from ._transport import encode, new_name
 
@@ -39,11 +39,12 @@ class Stream:
         self._body: Body | None = None
         self._buffer = bytearray()
         self._has_ended = False
+        self._is_cut_by_close = False
         self._last_error: AgentError | None = None
 
     async def open(self, path: str, message: object, headers: Mapping[str, str]) -> None:
         await self._switch(path, message, {**headers, "agent-stream": self._name, "agent-releases": "true"})
-        self._guest.bound.transport.releases[self.release] = asyncio.get_running_loop()
+        self._guest.bound.transport.releases[self._release_at_close] = asyncio.get_running_loop()
 
     async def next(self) -> dict[str, Any] | None:
         """Returns the next message's event, or None at the stream's end. Raw output comes as {"raw": (is_stderr, bytes)}."""
@@ -65,6 +66,8 @@ class Stream:
                 await self._end_response(body, json.loads(frame[1]))
             else:
                 return self._parse(*frame)
+        if self._is_cut_by_close:
+            raise unconfirmed("the client was closed before the command's end", None)
         error, self._last_error = self._last_error, None
         if error:
             raise error
@@ -89,6 +92,11 @@ class Stream:
         """Gives the stream up, and kills the process that it may have started."""
         await self._release({"kill": True})
 
+    async def _release_at_close(self) -> None:
+        """Whoever reads the stream has not asked for this, and must not take it for the end."""
+        self._is_cut_by_close = True
+        await self.release()
+
     async def _release(self, how: Mapping[str, bool]) -> None:
         self._end()
         await self._close_body()
@@ -96,7 +104,7 @@ class Stream:
 
     def _end(self) -> None:
         self._has_ended = True
-        self._guest.bound.transport.releases.pop(self.release, None)
+        self._guest.bound.transport.releases.pop(self._release_at_close, None)
 
     def _parse(self, flags: int, message: bytes) -> dict[str, Any]:
         event: dict[str, Any]
@@ -150,7 +158,7 @@ class Stream:
         try:
             await self._switch("agent.Stream/Resume", {"stream": self._name, "after": self._after}, {})
         except (TorporError, AgentError) as error:
-            self._guest.bound.transport.releases.pop(self.release, None)
+            self._guest.bound.transport.releases.pop(self._release_at_close, None)
             raise after_beginning(error) if isinstance(error, TorporError) else error
 
     async def _switch(self, path: str, message: object, headers: Mapping[str, str]) -> None:
