@@ -180,6 +180,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [breaking-upgrades](breaking-upgrades.md): trying to break rolling upgrades, and protobuf between nodes.
 - [breaking-file-sweeps](breaking-file-sweeps.md): trying to break the sweeps of files, and which guests should not have been swept.
 - [breaking-the-handoff](breaking-the-handoff.md): trying to break the direct handoff, cheap starts and late stubs.
+- [second-readings-of-format-11](second-readings-of-format-11.md): a second reading of the tests that changed with format 11, and trying to break the clients.
 
 ## Security
 
