@@ -69,12 +69,13 @@ class Routers:
             self._loop = loop
         caller = asyncio.current_task()
         assert caller
-        cancellations = caller.cancelling()
+        count_cancellations = caller.cancelling
+        earlier = count_cancellations()
 
         async def trace(event: str, info: dict[str, Any]) -> None:
             await _keep_alive(event, info)
             # anyio swallows a cancellation that comes just as it has connected.
-            if event == "http11.send_request_headers.started" and caller.cancelling() > cancellations:
+            if event == "http11.send_request_headers.started" and count_cancellations() > earlier:
                 raise asyncio.CancelledError
 
         request.extensions = {"timeout": {"connect": CONNECT_TIMEOUT}, "trace": trace}
