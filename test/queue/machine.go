@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -44,7 +45,8 @@ func newMachine(dir string, cores float64) (*machine, error) {
 		return nil, err
 	}
 	// The scripts that cut the power take a cgroup whose name begins with "torpor-" for their cluster's, and remove it.
-	m := &machine{group: own.Child(fmt.Sprint("test-queue-", os.Getpid())), logs: filepath.Join(dir, "logs")}
+	// A pid would not do for the name, since a run that was killed leaves its cgroup behind.
+	m := &machine{group: own.Child("test-queue-" + rand.Text()[:8]), logs: filepath.Join(dir, "logs")}
 	// Each job claims its peak, and few are at their peaks together. That leaves room for files' cache.
 	m.capacity = capacity{cores: cores, mib: int(own.Capacity().Bytes >> 20)}
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(m.logs, 0o755), own.Delegate(), m.group.Make()); err != nil {
