@@ -835,6 +835,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-7](TOO-7.md): An E2B client that connected after the backup missed the restore.
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
 - [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
+- [UPG-1](UPG-1.md): A lone router's 504 for a rewind had no `Idempotency-Key`.
 - [UPG-3](UPG-3.md): Tidying destroyed a sleeper if the bucket dropped one put.
 - [UPG-5](UPG-5.md): A restore marked its store with the previous format.
 - [USE-1](USE-1.md): `exec` said that a command which had run was not delivered.
