@@ -25,3 +25,16 @@ from a sound one until the acknowledgement has left, and from then on the old me
 ## Cost
 
 A command that syncs and calls out before it listens is tried only that far. One that calls out finds its trial's files at its real start, with any stale lock files.
+
+## A second reader
+
+A model that had not written the fix found the test as strict as the script in what was promised: no job that was synced and acknowledged is in no file.
+The test has the script's two commands, and checks that after each. It reads the file by a rescue, so a crash loop hides nothing. It also checks the rollback of a refusal, which the script only printed.
+If the gate let a sync's traffic out again, its last case would get 409, and fail.
+
+The 409 was only the script's way to reach a refusal. The script now also takes `"started": false` for that command, reads the file by a rescue, and fails if no job was acknowledged.
+It holds on the fix, and still shows both lost jobs on the last release.
+
+The fix does narrow another promise, that a command which does not listen costs the actor no memory. The snapshot has that memory, and the manual and the changelog say so.
+
+No acknowledged job was lost with `O_DSYNC`, `sync()`, a child's sync, or a connection that was opened before the sync.
