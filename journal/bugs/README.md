@@ -847,6 +847,7 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [TOO-8](TOO-8.md): While the cold tier's bucket was away, no actor was backed up.
 - [TOO-9](TOO-9.md): A growth accepted a killed node of format 3, and a request then ran twice.
 - [UPG-2](UPG-2.md): A client's own reboot made a backup exit with 1.
+- [UPG-1](UPG-1.md): A lone router's 504 for a rewind had no `Idempotency-Key`.
 - [UPG-3](UPG-3.md): Tidying destroyed a sleeper if the bucket dropped one put.
 - [UPG-4](UPG-4.md): The backup of a drill whose secret was changed locked the original out.
 - [UPG-6](UPG-6.md): After a passing read error, a prune deleted a backup that it was to keep.
