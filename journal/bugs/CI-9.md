@@ -12,7 +12,7 @@ Each slept for a time in place of a wait, or let go of a port that it then neede
 
 | place | mend |
 |---|---|
-| `TestAGuestThatAnswersFirstStillGetsTheWholeBody` | After its 3 s with no request, it waits for the guest's count. The strict form still reads once. |
+| `TestAGuestThatAnswersFirstStillGetsTheWholeBody` | It waits with no request until the guest sleeps, and then reads once. Our first mend polled the guest, which its second reader found laxer. |
 | `TestUpNamesAGuestThatHangsAndSavesItAtASecondSignal` | It waits until the guest has printed that it has the request. |
 | The tests of `peer.Dialer` | They connect first, however long a handshake takes, and wait for one whole lease with no byte. Fake time cannot be used, since the watch reads the kernel's counts of real sockets. |
 | `localcluster.Process.Signal` | After SIGSTOP it waits until the threads have stopped. `TestUnconfirmed` no longer sleeps. |

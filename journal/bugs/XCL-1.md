@@ -21,3 +21,5 @@ It failed without the fix.
 ## Cost
 
 None.
+
+It is the same bug as [FRO-7](FRO-7.md), which was mended at the same time and in the same way. That mend was kept, with both tests.
