@@ -32,8 +32,8 @@ A model that had not written the fix found the test as strict as the script in w
 The test has the script's two commands, and checks that after each. It reads the file by a rescue, so a crash loop hides nothing. It also checks the rollback of a refusal, which the script only printed.
 If the gate let a sync's traffic out again, its last case would get 409, and fail.
 
-The 409 was only the script's way to reach a refusal. The script now also takes `"started": false` for that command, reads the file by a rescue, and fails if no job was acknowledged.
-It holds on the fix, and still shows both lost jobs on the last release.
+The 409 was only the script's way to reach a refusal. So the finder's script cannot set its scene on the fix. The reader played a variant that also takes `"started": false` for that command, reads the file by a rescue, and fails if no job was acknowledged.
+That holds on the fix, and still shows both lost jobs on the last release.
 
 The fix does narrow another promise, that a command which does not listen costs the actor no memory. The snapshot has that memory, and the manual and the changelog say so.
 
