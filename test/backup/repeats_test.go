@@ -2,6 +2,7 @@ package backup
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -55,7 +56,14 @@ func TestTheRepeatOfAForkMakesNothingWhateverHasBeenDeleted(t *testing.T) {
 		}
 		repeat := fork("once")
 		rig.Equal(t, "the repeat's status", repeat.Status, http.StatusOK)
-		rig.Equal(t, "the repeat's answer", string(repeat.Body), string(first.Body))
+		// Nothing remembers the uid of a fork that has been deleted.
+		withoutDeleted := func(answer []byte) string {
+			for _, suffix := range deleted {
+				answer = regexp.MustCompile(`"`+id+suffix+`":"\w+"`).ReplaceAll(answer, nil)
+			}
+			return string(answer)
+		}
+		rig.Equal(t, "the repeat's answer", withoutDeleted(repeat.Body), withoutDeleted(first.Body))
 		for _, suffix := range deleted {
 			rig.Equal(t, "a GET of "+id+suffix, s.do(http.MethodGet, id+suffix, "", "").Status, http.StatusNotFound)
 		}
