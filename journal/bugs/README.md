@@ -886,3 +886,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USX-13](USX-13.md): In TypeScript, a `wait()` beside a reader of `output()` garbled the stream.
 - [XCL-1](XCL-1.md): Python's client lost a cancellation that came just as it had connected.
 - [XCL-2](XCL-2.md): After Python's `close()`, a `run` returned a part of its output with no error.
+- [XRB-1](XRB-1.md): A rebase that has waited for its turn is refused, if its actor went to sleep meanwhile.
+- [XRB-2](XRB-2.md): The repeat of a rescue gets key_reused, if the upgrade was finished in between.
+- [XRB-3](XRB-3.md): A tenant's kept program reaches the private host of an admin's template.

@@ -116,6 +116,18 @@ func TestATinySendBufferCutsNoGuestOff(t *testing.T) {
 	play(t, "SUS-9", "suspects/small_send_buffer_cuts_a_guest_off.py")
 }
 
+func TestAKeptProgramReachesNoHostOfAnAdmins(t *testing.T) {
+	play(t, "XRB-3", "operator/kept_program_reaches_admins_host.py")
+}
+
+func TestARescueIsRepeatedAcrossAnUpgradeFromAnOldBuild(t *testing.T) {
+	playHeavy(t, "XRB-2", "operator/repeats_across_an_upgrade.py")
+}
+
+func TestARebaseThatHasWaitedForItsTurnIsMade(t *testing.T) {
+	playHeavy(t, "XRB-1", "operator/rebase_waits_in_line.py")
+}
+
 // This bug is fixed. Its script stays, since no other rig runs two releases in one cluster.
 func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
 	expectFixed(t, "old_node_misses_upgrade.py")
