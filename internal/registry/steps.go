@@ -163,6 +163,9 @@ func stampOf(s ownership.Step) stamp {
 		e.Bytes(kv.EncodeJSON(s.ForkPlan.ForkTargets))
 		e.Bytes(kv.EncodeJSON(s.ForkPlan.Series))
 	}
+	if s.Nonce != "" {
+		e.text(s.Nonce)
+	}
 	sum := sha256.Sum256(e.Writer)
 	return stamp(sum[:])
 }
