@@ -15,6 +15,13 @@ func TestWorkInProgressDoesNotStandStillForLong(t *testing.T) {
 	}
 }
 
+// These actors have no call open, so the cap counts them.
+func TestLongBuildsShutNoWakeOut(t *testing.T) {
+	t.Run("turns", func(t *testing.T) { knownbug.Expect(t, "EAS-1", playTurnsInRAM(t, false)) })
+	t.Run("backlog", func(t *testing.T) { knownbug.Expect(t, "EAS-1", playBacklog(endlessBuild)) })
+	t.Run("storm", func(t *testing.T) { knownbug.Expect(t, "EAS-1", playStormBesideHogs(false)) })
+}
+
 // The cap does not count these actors.
 func TestWorkThatHasCallsOpenDoesNotStandStillForLong(t *testing.T) {
 	knownbug.Expect(t, "KB-27", playCommands(true))
