@@ -191,6 +191,12 @@ func (a *actor) awaitState(want string) {
 	a.await(want, func(s client.Actor) bool { return s.State == want })
 }
 
+// awaitSettled is for a scene that needs more than the state "asleep": see rig.AwaitSettled.
+func (a *actor) awaitSettled() client.Actor {
+	a.t.Helper()
+	return rig.AwaitSettled(a.t, a.router(), a.id)
+}
+
 // compute starts a process that never blocks, and ends when /tmp/stop exists. Under a hold, the actor then always wants a worker.
 func (a *actor) compute() {
 	a.t.Helper()

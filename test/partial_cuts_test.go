@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/torpor-dev/torpor/client"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/test/rig"
 )
@@ -59,12 +58,7 @@ func (c cutCluster) sleepersOn(t *testing.T, node string) []*actor {
 		a.call("/", "Torpor-Durable: true").ok()
 	}
 	sleepers[0].do(http.MethodPost, "/pause?drop=true", nil).ok()
-	sleepers[1].awaitState("asleep")
-	// A guest that has run on after the first checkpoint, its durable answer's, is asleep before its second has begun.
-	sleptAt := time.Now()
-	sleepers[1].await("its last checkpoint", func(s client.Actor) bool {
-		return s.Checkpoint >= s.Epoch && (s.Checkpoint > 1 || time.Since(sleptAt) > 10*time.Second)
-	})
+	sleepers[1].awaitSettled()
 	return sleepers
 }
 

@@ -20,7 +20,9 @@ func TestASleeperOutlivesItsNode(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		key := "Idempotency-Key: " + signal.String()
 		first := a.call("/before", key).ok()
-		a.await("a saved sleep", func(s client.Actor) bool { return s.State == "asleep" && s.Checkpoint >= first.epoch() })
+		if s := a.awaitSettled(); s.Checkpoint < first.epoch() {
+			t.Fatalf("the sleeper's checkpoints lack epoch %d: %+v", first.epoch(), s)
+		}
 		holder := first.Header.Get("Torpor-Node")
 		rig.Equal(t, "the sleeper's holder", a.status().Node, holder)
 
