@@ -14,7 +14,9 @@ A node that is cut off from the store keeps an actor that has unsaved work, [by 
 
 The test was wrong. It now waits for the second checkpoint, or for 10 s if the guest had nothing more to save. Its cuts, limits and checks are unchanged.
 
-Such an actor has no acknowledged work unsaved, so its node could give it up. That is not built, and its requests wait until the cut ends.
+Such an actor has no acknowledged work unsaved, so its node could give it up. That is not built, and its requests wait until the cut ends: see [EAS-5](EAS-5.md).
+
+The wait has since become `rig.AwaitSettled`, for any scene that needs an actor at rest.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# NEW-522. A wake can add tens of milliseconds to an idle process's processor time (in the failure model)
+# NEW-522. A wake can add tens of milliseconds to an idle process's processor time (open)
 
 ## How it showed
 
@@ -25,6 +25,8 @@ We did not read the host's clock at each switch, which would be exact, since tha
     go test ./test -run TestSleepIsNotCountedAsProcessorTime
 
 Both now test what F5 of the failure model states. Before that, the first allowed a quarter of the wait, and failed without the patch. The second was the probe, and passed twice without it too.
+
+A model that read the changes to the tests judged this still a bug, since a fix for that wait is known. So the first has its old limit back as well, marked.
 
 ## What that fix cost
 

@@ -133,6 +133,17 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [DSG-11](DSG-11.md): A refused rebase let two serial requests run at once.
 - [DSG-1](DSG-1.md): A request that never ran got `already_ran` after a rebase, or after a pause and a reboot.
 - [DSG-5](DSG-5.md): A fork or a rewind of a locked actor repeated its outbound call at every request.
+- [DSH-1](DSH-1.md): A rewind is told as a reboot and a crash (open).
+- [DSH-2](DSH-2.md): A fork is told as a new actor of its template (open).
+- [DSH-3](DSH-3.md): A rebase is told as a plain reboot (open).
+- [DSH-4](DSH-4.md): One rollback was listed and counted twice.
+- [DSH-5](DSH-5.md): A token that may only read never sees an outage of the registry (open).
+- [DSH-6](DSH-6.md): The rewind of a sleeper adds a wake that did not happen (open).
+- [EAS-1](EAS-1.md): A full node shuts wakes out (open).
+- [EAS-2](EAS-2.md): An idle TLS connection holds up a move (open).
+- [EAS-3](EAS-3.md): Spilled pages still swamp the disk (open).
+- [EAS-5](EAS-5.md): A sleeper with no acknowledged work unsaved waits out a cut (open).
+- [EAS-8](EAS-8.md): Limits that were written down after a failing run (open).
 - [FIN-2](FIN-2.md): After a stall, a fenced incarnation held and refused a router's requests.
 - [FIN-3](FIN-3.md): A rotten leftover of a deleted pack keeps raising `TorporPackLost`.
 - [FRO-5](FRO-5.md): A front with TLS ended a broken answer cleanly for a client of HTTP/1.0.

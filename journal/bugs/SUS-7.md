@@ -16,6 +16,8 @@ Both list the templates, which such a token may not.
 
     make test TESTS='-run TestMCPDeletesASnapshot ./test/clients'
 
+What is left is marked in `TestMCPListsTheSnapshotsOfATokenForAPrefix`.
+
 ## Cost
 
 None.

@@ -18,6 +18,8 @@ This mends only the readers that leave in order. One that is killed, or that nev
 
     make test TESTS='-run TestAReaderThatLeaves ./test/clients'
 
+What is left is marked in `TestADetachedJobOutlivesAReaderThatIsKilled`.
+
 ## Cost
 
 None.

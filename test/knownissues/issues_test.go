@@ -116,6 +116,46 @@ func TestATinySendBufferCutsNoGuestOff(t *testing.T) {
 	play(t, "SUS-9", "suspects/small_send_buffer_cuts_a_guest_off.py")
 }
 
+func TestTheTimelineTellsARewindFromAReboot(t *testing.T) {
+	play(t, "DSH-1", "suspects/timeline_tells_another_story.py rewind")
+}
+
+func TestTheTimelineOfAForkNamesItsSource(t *testing.T) {
+	play(t, "DSH-2", "suspects/timeline_tells_another_story.py fork")
+}
+
+func TestTheTimelineOfARebaseNamesTheOldTemplate(t *testing.T) {
+	play(t, "DSH-3", "suspects/timeline_tells_another_story.py rebase")
+}
+
+func TestTheRewindOfASleeperAddsNoWake(t *testing.T) {
+	play(t, "DSH-6", "suspects/timeline_tells_another_story.py sleeper")
+}
+
+func TestATokenThatMayOnlyReadSeesAnOutage(t *testing.T) {
+	playHeavy(t, "DSH-5", "suspects/reader_misses_an_outage.py")
+}
+
+func TestADetachedJobOutlivesAReaderThatIsKilled(t *testing.T) {
+	play(t, "USX-4", "user/job_freezes_after_its_reader_dies.py")
+}
+
+func TestMCPListsTheSnapshotsOfATokenForAPrefix(t *testing.T) {
+	play(t, "SUS-7", "suspects/mcp_prefix_cannot_list_its_snapshot.py")
+}
+
+func TestSpilledPagesHoldUpNoRegistry(t *testing.T) {
+	playHeavy(t, "EAS-3", "limits/spills_stall_the_registry.py")
+}
+
+func TestASleeperIsServedThroughACutThatStrikesItsLastSave(t *testing.T) {
+	playHeavy(t, "EAS-5", "suspects/sleeper_waits_out_a_cut.py")
+}
+
+func TestGrowthAfterLightWakesKeepsTheBoundOnRAM(t *testing.T) {
+	playHeavy(t, "EAS-8", "limits/growth_after_light_wakes.py")
+}
+
 // This bug is fixed. Its script stays, since no other rig runs two releases in one cluster.
 func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
 	expectFixed(t, "old_node_misses_upgrade.py")

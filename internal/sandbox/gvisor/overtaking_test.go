@@ -2,10 +2,13 @@ package gvisor
 
 import (
 	"bytes"
+	"fmt"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/torpor-dev/torpor/test/knownbug"
 )
 
 // stallReaders restores a guest, and has so many of its threads read one page, whose load it holds.
@@ -80,5 +83,10 @@ func TestAWaitForAPageIsChargedAtMostItsLength(t *testing.T) {
 		if elapsed := time.Since(began); charged > elapsed {
 			t.Errorf("a thread was charged %v in %v", charged, elapsed)
 		}
+		var tooMuch error // The thread has done next to no work.
+		if charged > stall/4 {
+			tooMuch = fmt.Errorf("a thread that waited %v for a page was charged %v", stall, charged)
+		}
+		knownbug.Expect(t, "NEW-522", tooMuch)
 	})
 }
