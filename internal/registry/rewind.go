@@ -81,6 +81,39 @@ func (as Actors) HasRebooted(ctx context.Context, rec actor.Record, key uint64) 
 	return false, nil
 }
 
+// RollbackMark is how far an actor's rollbacks had come at some moment.
+type RollbackMark struct {
+	count       uint64
+	hasRebooted bool
+}
+
+// MarkRollbacks returns the mark of a record.
+func MarkRollbacks(rec actor.Record) RollbackMark {
+	return RollbackMark{rec.Rollbacks, rec.LastReboot != 0}
+}
+
+// RolledBackUnasked reports whether an actor has had a rollback between a mark and rec that was no reboot, rebase or rewind.
+func (as Actors) RolledBackUnasked(ctx context.Context, since RollbackMark, rec actor.Record) (bool, error) {
+	if rec.Rollbacks <= since.count {
+		return false, nil
+	}
+	resp, err := as.r.Read(ctx, kv.GetSpan(schema.RebootsOf(rec.UID)))
+	if err != nil {
+		return false, err
+	}
+	// Each reboot but an actor's first files the key of the one before it, with its own count of rollbacks.
+	var asked uint64
+	if !since.hasRebooted && rec.LastReboot != 0 {
+		asked++
+	}
+	for _, kept := range kv.All(resp, 0) {
+		if count := string(kept.Value); schema.BigEndian(since.count) < count && count <= schema.BigEndian(rec.Rollbacks) {
+			asked++
+		}
+	}
+	return rec.Rollbacks > since.count+asked, nil
+}
+
 // PlanRewind returns the rewind to one of an actor's snapshots, with no key. Its checkpoint is kept, even if the snapshot is deleted,
 // until release is called or the actor's count of rollbacks changes. So the rewind must expect rec.Rollbacks.
 // Any other template that it needs cannot be deleted meanwhile, since the guest is killed before the commit.
@@ -153,7 +186,7 @@ func (fk Forks) checkRewind(ctx context.Context, rec actor.Record, snapshot acto
 }
 
 // withRewind adds to the transaction of a rewind's step all that changes outside the record.
-func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownership.Step) error {
+func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownership.Step, accounts Accounts) error {
 	var holder passingHolder
 	if hold := string(s.Rewind.Hold); hold != "" {
 		resp, err := r.Read(ctx, kv.Get(hold))
@@ -197,7 +230,7 @@ func (r *Registry) withRewind(ctx context.Context, txn *pb.TxnRequest, s ownersh
 		set.setWake(time.Now())
 	}
 	txn.Compare = append(txn.Compare, kv.Unchanged(schema.TimersKey(rec.UID), kv.One(resp, 0).GetModRevision()))
-	ops := slices.Concat(set.writes(rec.UID, oldDueKey), r.Tenants().Known().announce(s.Event, rec, labelling), pages)
+	ops := slices.Concat(set.writes(rec.UID, oldDueKey), accounts.announce(s.Event, rec, labelling), pages)
 	txn.Success = append(txn.Success, kv.Folded(ops)...)
 	return nil
 }
