@@ -13,7 +13,8 @@ import (
 const longestPauseBeforeSave = 10 * time.Second
 
 // AwaitSettled waits until an actor is asleep, all of its work is in a checkpoint that the catalog has, and none of its timers is due.
-// It returns the actor's status, and does not wake it. Call it before a kill, a cut or a copy of disks that is meant to find the actor at rest.
+// It returns the actor's status, and does not wake it.
+// Call it before a kill, a cut or a copy of disks that is meant to find the actor at rest.
 //
 // The state "asleep" is not enough, even with a complete checkpoint. A guest that has run on since that checkpoint is saved again
 // as it falls asleep, and nothing shows this until its epoch rises. So an actor that a node still holds has settled
