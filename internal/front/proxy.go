@@ -87,8 +87,8 @@ func (c *call) pass(holding context.Context) (err error) {
 		ErrorLog:       quiet,
 	}
 	r := *c.r
-	r.Body = io.NopCloser(checkedBody{c}) // The proxy's close would wait for the rest of the body.
-	proxy.ServeHTTP(c.w, &r)              // If the answer breaks off, this panics, and so breaks the client's connection.
+	r.Body = io.NopCloser(&checkedBody{c: c}) // The proxy's close would wait for the rest of the body.
+	proxy.ServeHTTP(c.w, &r)                  // If the answer breaks off, this panics, and so breaks the client's connection.
 	if endsAtClose {
 		client.ResetOnClose(false)
 	}
@@ -123,15 +123,24 @@ func (c *call) checkWanted(arrived time.Time) error {
 }
 
 // checkedBody is a call's body, whose last bytes go on only if the call is still wanted.
-type checkedBody struct{ c *call }
+type checkedBody struct {
+	c *call
+	// sending is the time between reads, in which the cell was given the earlier bytes.
+	sending  time.Duration
+	lastRead time.Time
+}
 
-func (b checkedBody) Read(p []byte) (int, error) {
+func (b *checkedBody) Read(p []byte) (int, error) {
+	if !b.lastRead.IsZero() {
+		b.sending += time.Since(b.lastRead)
+	}
 	n, err := b.c.r.Body.Read(p)
+	b.lastRead = time.Now()
 	if err != io.EOF || b.c.hasEnded.Swap(true) {
 		return n, err
 	}
-	// As at a router, the time of an upload is the client's own.
-	refusal := b.c.checkWanted(listener.ConnOf(b.c.r).Arrived())
+	// As at a router, the time of an upload does not count, even where the last bytes have waited here for a slow way to the cell.
+	refusal := b.c.checkWanted(listener.ConnOf(b.c.r).Arrived().Add(b.sending))
 	switch {
 	case refusal != nil && b.c.isForGuest():
 		b.c.withheld.Store(&refusal)

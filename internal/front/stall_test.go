@@ -92,6 +92,32 @@ func TestACallThatWasGivenUpDuringAStallIsNotDelivered(t *testing.T) {
 	}
 }
 
+func TestAnUploadIsNotOverdueForASlowWayToItsCell(t *testing.T) {
+	t.Parallel()
+	a := newCell(t, "a", "acme")
+	taken, sent := make(chan struct{}), make(chan struct{})
+	f := stalling(t, a, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		body := &checkedBody{c: &call{r: r}}
+		_, err := body.Read(make([]byte, 1))
+		time.Sleep(10 * leastWait) // This time counts too, and leaves a slow machine some slack.
+		close(taken)
+		<-sent
+		time.Sleep(2 * leastWait) // The cell is still taking the first byte.
+		if err == nil {
+			_, err = io.Copy(io.Discard, body)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	c := f.connect("")
+	io.WriteString(c, "POST /v1/actors/acme-x/http/ HTTP/1.1\r\nHost: front\r\nTorpor-Wait: 0s\r\nContent-Length: 2\r\n\r\na")
+	<-taken
+	io.WriteString(c, "b")
+	close(sent)
+	c.answer()
+}
+
 // A router would otherwise see nothing taken for minutes, while a slow client works through the front's buffers.
 func TestAFrontReadsLittleAheadOfItsClient(t *testing.T) {
 	const piece, size, mostAhead = 64 << 10, 32 << 20, 2 << 20
