@@ -900,3 +900,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [XRB-1](XRB-1.md): A rebase that has waited for its turn is refused, if its actor went to sleep meanwhile.
 - [XRB-2](XRB-2.md): The repeat of a rescue gets key_reused, if the upgrade was finished in between.
 - [XRB-3](XRB-3.md): A tenant's kept program reaches the private host of an admin's template.
+- [XLA-1](XLA-1.md): A front refused an upload, each time, if the way to its cell was slow.
