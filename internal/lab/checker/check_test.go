@@ -251,6 +251,7 @@ var planted = []struct {
 	{"a replay for another body", ErrProtocol, "explains", func(s *story) { s.replay(s.call()).Variant = 1 }},
 	{"a forgotten answer", ErrProtocol, "had to be kept", func(s *story) { s.refuse(s.call().Key, "already_ran") }},
 	{"a false rolled_back", ErrProtocol, "lived on", func(s *story) { s.refuse(s.call().Key, "rolled_back") }},
+	{"a false in_part", ErrProtocol, "lived on", func(s *story) { s.refuse(s.call().Key, "rolled_back").RanInPart = true }},
 	{"a repeat that denies in_part", ErrRollback, "undone in part", func(s *story) {
 		a := s.call()
 		s.view(Get).InPart = []Range{{First: a.Seq, Last: a.Seq}}

@@ -97,9 +97,11 @@ func (l *actorHistory) checkRepeat(op *Op) {
 		return
 	}
 	if op.Code == "rolled_back" {
-		// A crash may come back to the middle of any response but a durable one that has ended.
-		endedDurably := first.op.Durable && first.op.OK() && first.op.Failure == ""
-		if first.alive > op.Answered && (!op.RanInPart || endedDurably) {
+		// Only a crash leads back to the middle of a response that has ended, and never if that was durable.
+		next := l.nextView(op.Ended)
+		noCrash := next != nil && next.Rollbacks == first.op.Rollbacks
+		staysWhole := first.op.OK() && first.op.Failure == "" && (first.op.Durable || noCrash)
+		if first.alive > op.Answered && (!op.RanInPart || staysWhole) {
 			l.fail(ErrProtocol, "%s, but the effects of %s lived on", op, first)
 		}
 		return
