@@ -28,3 +28,7 @@ It failed without the fix.
 ## Cost
 
 One more request to the FUSE server for some seeks. An actor keeps the bug until it is rebooted onto this sandbox build.
+
+## Review
+
+A model that tested this fix found that it let a save set a file's size back. That is [XRQ-1](XRQ-1.md).
