@@ -645,6 +645,21 @@ def story_stream_is_read_into_a_mapped_file():
         equal(bytes(view[at:at + len(data)]), data)
 
 
+def story_neighbours_in_a_tmpfs_are_read_and_then_written():
+    """Named semaphores lie so: small files that are side by side, both in the address space and in the sandbox's memory."""
+    maps = []
+    for order in 1, -1:
+        files = [os.open(f"/dev/shm/neighbour{order}.{n}", os.O_RDWR | os.O_CREAT) for n in range(16)]
+        for file in files:
+            os.write(file, bytes(4096))
+        maps += [mmap.mmap(file, 0) for file in files[::order]]
+    for value in 0, 1:
+        equal({m[0] for m in maps}, {value})
+        for m in maps:
+            m[0] += 1
+        yield
+
+
 def story_corked_parts_are_sent():
     """Each part is held back for 200 ms at most, and the last goes at the close."""
     with socket.create_server(("127.0.0.1", 0)) as server:
