@@ -869,3 +869,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USX-13](USX-13.md): In TypeScript, a `wait()` beside a reader of `output()` garbled the stream.
 - [XRQ-1](XRQ-1.md): A save set a FUSE file's size back, and the next appends overwrote earlier ones.
 - [XRQ-2](XRQ-2.md): A store to a mapped file of a tmpfs crashed the sandbox.
+- [XRQ-3](XRQ-3.md): A timer was set twice if its header was written in parts.

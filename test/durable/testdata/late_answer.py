@@ -1,11 +1,15 @@
 """A guest that answers with a timer when nobody can read that.
 
     /late    answers once its connection has ended      /halves   writes half its header at once, and the rest then
+    /parts   writes its header in two parts, once /go has come
     /        lists the requests that it has begun, and the calls of timers
 """
 import http.server
+import threading
+import time
 
 notes = []
+go = threading.Event()
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -25,8 +29,16 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.reply()
 
     def do_GET(self):
-        if self.path == "/":
+        if self.path == "/go":
+            go.set()
+        if self.path in ("/", "/go"):
             return self.reply()
+        if self.path == "/parts":
+            notes.append("begun")
+            go.wait()
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n")
+            time.sleep(0.2)
+            return self.wfile.write(b"Torpor-Timer: job=1h\r\nContent-Length: 0\r\n\r\n")
         self.server.seq = self.headers["Torpor-Seq"]
         header = b"HTTP/1.0 200 OK\r\nTorpor-Timer: job=1s\r\n\r\n"
         early = len(header) - 2 if self.path == "/halves" else 0
