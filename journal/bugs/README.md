@@ -901,3 +901,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [XRB-2](XRB-2.md): The repeat of a rescue gets key_reused, if the upgrade was finished in between.
 - [XRB-3](XRB-3.md): A tenant's kept program reaches the private host of an admin's template.
 - [XLA-1](XLA-1.md): A front refused an upload, each time, if the way to its cell was slow.
+- [XRQ-1](XRQ-1.md): A save set a FUSE file's size back, and the next appends overwrote earlier ones.
+- [XRQ-2](XRQ-2.md): A store to a mapped file of a tmpfs crashed the sandbox.
+- [XRQ-3](XRQ-3.md): A timer was set twice if its header was written in parts.
