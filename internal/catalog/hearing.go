@@ -52,7 +52,7 @@ func (c Catalog) hasServers() bool {
 
 // keepVouching tells nodes that start later which of the members' processes have passed a check, until ctx ends.
 func keepVouching(ctx context.Context, v *kv.Voucher) {
-	for wait.Tick(ctx, maintainEvery) == nil {
+	for wait.Tick(ctx, retryEvery) == nil {
 		_ = v.VouchForChecked(ctx) // The next tick tries again.
 	}
 }

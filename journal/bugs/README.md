@@ -867,3 +867,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USX-11](USX-11.md): After a timeout, `exec --json` gave no output, and `attach` denied the timeout.
 - [USX-12](USX-12.md): Three slips succeeded, and gave more than was asked for.
 - [USX-13](USX-13.md): In TypeScript, a `wait()` beside a reader of `output()` garbled the stream.
+- [XST-1](XST-1.md): After two members had restarted, the loss of the third and of a store server stopped the cluster.

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/torpor-dev/torpor/internal/actor"
@@ -34,8 +36,15 @@ import (
 // do when a machine is put back together with its memory. It is a judgement, and is longer than an election.
 const lostAfter = 3 * time.Second
 
-// meetEvery is how often a node asks every member for the name of its process. It is a judgement.
-const meetEvery = 10 * time.Second
+// These are judgements.
+const (
+	// meetEvery is how often a node asks every member for the name of its process, while its connections last.
+	meetEvery = 10 * time.Second
+	// meetAgainAfter takes its place while a member that is connected has yet to be met.
+	meetAgainAfter = time.Second
+	// reconnectEvery is how often it looks for connections that have ended, or are new. That makes no call.
+	reconnectEvery = 100 * time.Millisecond
+)
 
 // contact notices when a client loses touch with the registry. Its zero value is ready to use, and holds no call back.
 type contact struct {
@@ -124,22 +133,61 @@ func (r *Client) MemberHasLasted(ctx context.Context) bool {
 }
 
 // meetMembers keeps learning the processes of the members that this client does not call, until ctx ends.
-// Any one of them can then be seen to have lasted.
-func (r *Client) meetMembers(ctx context.Context) {
-	for ; ctx.Err() == nil; wait.Sleep(ctx, meetEvery) {
-		if len(r.pool.Members()) > 1 {
-			r.pool.contact.meet(r.askMembers(ctx), func() bool { return r.MemberHasLasted(ctx) })
+// Any one of them can then be seen to have lasted. It meets a member as soon as that has restarted, since the
+// last one that it knows may be the next to stop. Restarts in turn would then look like a stop of them all.
+func (r *Client) meetMembers(ctx context.Context, every time.Duration) {
+	var known []uint64
+	var due time.Time
+	isNew := func(dial uint64) bool { return !slices.Contains(known, dial) }
+	for ; ctx.Err() == nil; wait.Sleep(ctx, reconnectEvery) {
+		if len(r.pool.Members()) < 2 {
+			continue
 		}
+		ready := r.pool.reconnect()
+		if time.Now().Before(due) && !slices.ContainsFunc(ready, isNew) {
+			continue
+		}
+		known = ready
+		pause := every
+		if r.pool.contact.meet(r.askMembers(ctx), func() bool { return r.MemberHasLasted(ctx) }) < len(ready) {
+			pause = meetAgainAfter
+		}
+		due = time.Now().Add(pause)
 	}
 }
 
+// reconnect dials each member whose connection has ended, which gRPC leaves until the next call to that member.
+// It returns the numbers of the connections that are ready.
+func (p *Pool) reconnect() (ready []uint64) {
+	for _, c := range p.Members() {
+		switch c.GetState() {
+		case connectivity.Idle:
+			c.Connect()
+		case connectivity.Ready:
+			ready = append(ready, p.contact.latestDial(strings.TrimPrefix(c.Target(), scheme)))
+		}
+	}
+	return ready
+}
+
+func (t *contact) latestDial(addr string) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.dialOf[addr]
+}
+
 // meet learns each process as soon as it has answered, since a member that is frozen holds the rest of the answers up for seconds.
-func (t *contact) meet(answers iter.Seq[string], memberHasLasted func() bool) {
+// It returns how many of the answers came from processes that have passed a check.
+func (t *contact) meet(answers iter.Seq[string], memberHasLasted func() bool) (met int) {
 	for process := range answers {
 		if !t.wasChecked(process) && memberHasLasted() {
 			t.heardFrom(process)
 		}
+		if t.wasChecked(process) {
+			met++
+		}
 	}
+	return met
 }
 
 // askMembers makes a linearizable read at every member, and yields the process of each that answers.
@@ -220,7 +268,7 @@ func (r *Client) CheckNowAndAfterLosingTouch(ctx context.Context, first, again f
 	if err := r.checkInTouch(ctx, first); err != nil {
 		return err
 	}
-	go r.meetMembers(r.life)
+	go r.meetMembers(r.life, meetEvery)
 	both := func(ctx context.Context) error {
 		// This comes first, because the store may be slow, and the members compact their history meanwhile.
 		if err := r.checkOwnWrites(ctx); err != nil {

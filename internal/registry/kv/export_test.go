@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -27,6 +28,20 @@ func (r *Client) Dials() uint64 {
 	r.pool.contact.mu.Lock()
 	defer r.pool.contact.mu.Unlock()
 	return r.pool.contact.dials
+}
+
+// MeetOnlyAtNeed has the pool meet its members until ctx ends, but never because the time for that has come.
+func (p *Pool) MeetOnlyAtNeed(ctx context.Context) {
+	(&Client{pool: p}).meetMembers(ctx, 24*time.Hour)
+}
+
+func (p *Pool) CheckedProcesses() int { return len(p.contact.checkedProcesses()) }
+
+func (p *Pool) HearOneProcess(ctx context.Context) {
+	for process := range (&Client{pool: p}).askMembers(ctx) {
+		p.contact.heardFrom(process)
+		return
+	}
 }
 
 func (r *Client) ReadIsLate() bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/torpor-dev/torpor/internal/registry/kv"
+	"github.com/torpor-dev/torpor/internal/registry/registrytest"
 )
 
 // With a long lease, a node makes no other call during a check.
@@ -32,4 +33,24 @@ func TestALookAtTheMembersIsNoLossOfTouch(t *testing.T) {
 		must(r.Members(ctx))
 		return r.Dials() == before
 	})
+}
+
+// Otherwise the loss of the last member that it knew is taken for a stop of them all, and the node waits for every store server.
+func TestAClientMeetsAMemberAsSoonAsItHasRestarted(t *testing.T) {
+	t.Parallel()
+	// A meeting only reads, so two registries of one can stand for two members.
+	a := registrytest.StartWith(t, keys, registrytest.AddressApart())
+	b := registrytest.StartWith(t, keys, registrytest.AddressApart())
+	pool := must(kv.NewBarePool([]string{a.Addr(), b.Addr()}, keys))
+	defer pool.Close()
+	eventually(t, "one member is known", func() bool {
+		pool.HearOneProcess(t.Context())
+		return pool.CheckedProcesses() > 0
+	})
+	go pool.MeetOnlyAtNeed(t.Context())
+	eventually(t, "both members are known", func() bool { return pool.CheckedProcesses() >= 2 })
+	a.Restart(t, func(string) {})
+	eventually(t, "the first member's new process is known", func() bool { return pool.CheckedProcesses() >= 3 })
+	b.Restart(t, func(string) {})
+	eventually(t, "the second member's new process is known", func() bool { return pool.CheckedProcesses() >= 4 })
 }
