@@ -13,10 +13,10 @@ func TestClientsDoNotGetTheLastDescriptors(t *testing.T) {
 	g.listener.descriptors = 0 // Every descriptor is then among the last.
 	first := g.dial()
 	g.dial()
-	c, err := g.listener.acceptOne()
+	c, err := g.listener.Accept() // One try would come back empty on a busy machine.
 	g.check(err)
 	defer c.Close()
-	if !c.Surplus() {
+	if !c.(*Conn).Surplus() {
 		t.Error("a connection with one of the last descriptors is not surplus")
 	}
 	if next, err := g.listener.acceptOne(); next != nil || err != nil {
