@@ -51,6 +51,7 @@ func (a *localActor) awaitsCutHandler() bool {
 		return false
 	}
 	h.askedAt = now
+	a.refusedAt = time.Now() // Otherwise it would keep a wanted worker for as long as a guest that boots.
 	inc.dialAt = time.Now().Add(askHandlerEvery)
 	inc.obstacle = "the guest was still at work on an earlier request, which had been cut off"
 	return true

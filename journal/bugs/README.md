@@ -883,3 +883,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [USX-11](USX-11.md): After a timeout, `exec --json` gave no output, and `attach` denied the timeout.
 - [USX-12](USX-12.md): Three slips succeeded, and gave more than was asked for.
 - [USX-13](USX-13.md): In TypeScript, a `wait()` beside a reader of `output()` garbled the stream.
+- [XSE-1](XSE-1.md): Requests that waited for cut handlers kept a sound actor from a worker.
