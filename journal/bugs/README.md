@@ -905,3 +905,4 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [XRQ-2](XRQ-2.md): A store to a mapped file of a tmpfs crashed the sandbox.
 - [XRQ-3](XRQ-3.md): A timer was set twice if its header was written in parts.
 - [XST-1](XST-1.md): After two members had restarted, the loss of the third and of a store server stopped the cluster.
+- [XSE-1](XSE-1.md): Requests that waited for cut handlers kept a sound actor from a worker.
