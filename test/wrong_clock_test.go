@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/torpor-dev/torpor/client"
 	core "github.com/torpor-dev/torpor/internal/actor"
 	"github.com/torpor-dev/torpor/internal/admin/localcluster"
 	"github.com/torpor-dev/torpor/internal/auth/trust"
@@ -57,18 +58,20 @@ func TestTheWallClockAloneEndsNoProcessOfASandbox(t *testing.T) {
 	rig.Equal(t, "the rollbacks once both clocks have passed its end", got, want)
 
 	// A retention deletes it, but only once the service clock agrees too.
+	// A use begins the retention again, and the test cannot move the time of the last one. So the retention is short.
+	sandbox.pause(client.DropNothing)
 	pausedSince := func(from registry.Moment) {
 		w, _, err := reg.Workspaces().Get(t.Context(), core.ID(id))
 		rig.Check(t, err)
 		_, err = reg.Workspaces().Change(t.Context(), w, func(w *registry.Workspace) error {
 			w.Paused = true
-			w.Retention = time.Hour
+			w.Retention = time.Second
 			w.RetainedFrom = from
 			return nil
 		})
 		rig.Check(t, err)
 	}
-	pausedSince(registry.Moment{Wall: past})
+	pausedSince(registry.Moment{Wall: past, Service: time.Hour})
 	poll.Eventually(t, func() error {
 		_, rec, err := reg.Workspaces().Get(t.Context(), core.ID(id))
 		rig.Check(t, err)

@@ -906,3 +906,5 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [XRQ-3](XRQ-3.md): A timer was set twice if its header was written in parts.
 - [XST-1](XST-1.md): After two members had restarted, the loss of the third and of a store server stopped the cluster.
 - [XSE-1](XSE-1.md): Requests that waited for cut handlers kept a sound actor from a worker.
+- [XSE-2](XSE-2.md): On Node's and asyncio's servers, a cut handler still overwrites a durable write.
+- [XSE-3](XSE-3.md): During a timer's long call, requests to other ports are held and refused.

@@ -168,6 +168,14 @@ func TestGrowthAfterLightWakesKeepsTheBoundOnRAM(t *testing.T) {
 	playHeavy(t, "EAS-8", "limits/growth_after_light_wakes.py")
 }
 
+func TestACutHandlerOfNodesHoldsUpTheNextRequest(t *testing.T) {
+	playHeavy(t, "XSE-2", "record/node_handler_overwrites_after_a_cut.py")
+}
+
+func TestATimersLongCallHoldsUpNoOtherPort(t *testing.T) {
+	playHeavy(t, "XSE-3", "record/held_timer_blocks_other_ports.py")
+}
+
 // This bug is fixed. Its script stays, since no other rig runs two releases in one cluster.
 func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
 	expectFixed(t, "old_node_misses_upgrade.py")

@@ -16,7 +16,7 @@ func TestAnUndoneUpgradeWakesANewActor(t *testing.T) {
 			continue
 		}
 		t.Run(from.commit[:8], func(t *testing.T) {
-			c := newCluster(t, from, 1)
+			c := newCluster(t, from, 3) // A lone node would finish its upgrade by itself.
 			rig.Check(t, c.Stop())
 			c.startNew()
 			c.torpor("template", "create", "new", "--agent", "--rootfs", rig.Rootfs)
