@@ -1058,7 +1058,7 @@ components:
             properties:
               checkpoint: {$ref: "#/components/schemas/Count"}
               ids: {type: array, items: {$ref: "#/components/schemas/Name"}}
-              uids: {type: object, additionalProperties: {type: string}, description: "The Torpor-Uid of each fork, by its id."}
+              uids: {type: object, additionalProperties: {type: string}, description: "The Torpor-Uid of each fork, by its id. In a repeat, a fork that has been deleted has a uid that no actor has."}
               name: {$ref: "#/components/schemas/Name"}
     Problem:
       description: An error of the runtime's own.

@@ -154,6 +154,7 @@ A folder with an entry's name holds its experiment, or the design that lost. Lis
 - [test-queue](test-queue.md): one queue for all tests.
 - [test-affected](test-affected.md): choosing the tests that a change reaches.
 - [shorter-suite](shorter-suite.md): sharing set-ups, caching root file systems, and why the suite is still long.
+- [whole-runs](whole-runs.md): the soak that draws failures by chance, and how each whole run has ended.
 - [changed-tests](changed-tests.md): a second reading of the tests that changed after 2e0e3233.
 - [eased-tests](eased-tests.md): 38 tests that had been eased or that fail by chance, and what was done about each.
 - [promises-taken-back](promises-taken-back.md): 46 places where one page limited what another promised, and what became of each.

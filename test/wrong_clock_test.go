@@ -77,7 +77,8 @@ func TestTheWallClockAloneEndsNoProcessOfASandbox(t *testing.T) {
 		rig.Check(t, err)
 		timers, err := reg.Timers().List(t.Context(), rec)
 		rig.Check(t, err)
-		if !slices.ContainsFunc(timers, func(timer core.Timer) bool { return timer.Name == "retention" && timer.At.After(time.Now()) }) {
+		putOff := time.Now().Add(30 * time.Minute) // The last use alone puts it off by a second.
+		if !slices.ContainsFunc(timers, func(timer core.Timer) bool { return timer.Name == "retention" && timer.At.After(putOff) }) {
 			return fmt.Errorf("its retention has not been put off: %+v", timers)
 		}
 		return nil
