@@ -88,9 +88,14 @@ func TestACrashCountsLightWorkInTheBackground(t *testing.T) {
 	g.await(guest.Stopped)
 	close(tick)
 	g.awaitClosing(worked)
+	before := g.record(w.ID)
 	g.check(g.fence(w.ID))
 	if g.record(w.ID).Rollbacks == 0 {
 		t.Error("the guest had run since its checkpoint, and no rollback was counted")
+	}
+	g.want(g.do(0, durableCall(w.ID, "2", "/")), "1 2")
+	if after := g.record(w.ID); after.Head.Epoch <= before.Epoch {
+		t.Errorf("a crash in epoch %d led to checkpoint %d", before.Epoch, after.Head.Epoch)
 	}
 }
 
