@@ -3,8 +3,8 @@
 2027-01-10. Status: a record.
 
 Some tests were changed since they could fail by chance, and others since the format, the order of arrival or kept connections had changed.
-A model that wrote none of those changes read them. All but one are as strict as before, or stricter.
-The ordinary form of `TestAGuestThatAnswersFirstStillGetsTheWholeBody` is laxer, and its strict form is the old test.
+A model that wrote none of those changes read them. All but one were as strict as before, or stricter.
+That one, `TestAGuestThatAnswersFirstStillGetsTheWholeBody`, has been changed again. [Another model](#later-changes) read the later changes.
 
     git diff 2b737610 b89ce9ca -- test/hostile test/upgrade test/kept_connection_test.go internal/policy/mailbox internal/node/peer
 
@@ -39,6 +39,22 @@ The ordinary form of `TestAGuestThatAnswersFirstStillGetsTheWholeBody` is laxer,
 
 Two gaps are left. For format 10, the checks of the stored data come before `upgrade finish`, and only one actor is read after it.
 And the test of a roll goes from today's format to a made-up next one, so no test has processes of 2b737610 beside today's.
+
+## Later changes
+
+These were read at 90c90c7c. Each test passed once, but for those of `sleepersOn` and `judge.py`, which were only read.
+
+| test | verdict |
+|---|---|
+| `sleepersOn`, with `rig.AwaitSettled` | As strict. It is the old wait, and also refuses a stale status or a timer that is due. |
+| `TestASleeperOutlivesItsNode`, with `rig.AwaitSettled` | Its assertions are the same, and its scene is narrower. The signal now comes up to 10 s later, and never just before the last save. |
+| The three tests of [EAS-1](bugs/EAS-1.md) | As strict as in 2b737610: the same seeds, limits and workloads. They now report only their first failure. Each marked twin shows the bug. |
+| `TestAWaitForAPageIsChargedAtMostItsLength` | Stricter. The old assertion is unmarked, and the new limit is marked and shows the bug. |
+| `TestTheRepeatOfAForkMakesNothingWhateverHasBeenDeleted` | As strict, but for the uid of a deleted fork, which the repeat makes up. Its entry's place and every other byte are still compared. |
+| `TestAGuestThatAnswersFirstStillGetsTheWholeBody` | As strict about the body: it reads once, and no request helps the guest. The guest's sleep has replaced the limit of 3 s, so a slower delivery passes. |
+| `TestNoForgeryIsAuthentic` | As strict for objects of format 11. It no longer tries one of format 10, whose number can be raised to 11 unnoticed, by design. It raises the format for the package's later tests too. |
+| Both checkers, in 0d8d4b2b | Stricter: all that they refused is still refused. They excuse `in_part` after any rise in the rollbacks, or with no later report. `judge.py` has no spoiler for the new case. |
+| `TestACrashCountsLightWorkInTheBackground` | It had lost the checks that the epoch rises and that the next request sees the first. Both are back, and passed 18 of 18 runs. |
 
 ## What was tried on the system
 
