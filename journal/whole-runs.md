@@ -23,7 +23,7 @@ The tests that were changed for [CI-1](bugs/CI-1.md), [CI-4](bugs/CI-4.md), [CI-
 
 | commit | machine | minutes | result | causes |
 |---|---|---|---|---|
-| b89ce9ca | 29 cores, shared with testers, at a load of 50 to 100 | RUN1 | five failed, none by chance | See below. |
+| b89ce9ca | 29 cores, shared with testers, at a load of 50 to 100 | 52 | 3,158 passed, and five failed, none by chance | See below. |
 
 Each of the five failed every time. They came from changes whose authors had run only the tests near them.
 

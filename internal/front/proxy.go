@@ -131,8 +131,9 @@ type checkedBody struct {
 }
 
 func (b *checkedBody) Read(p []byte) (int, error) {
+	began := time.Now()
 	if !b.lastRead.IsZero() {
-		b.sending += time.Since(b.lastRead)
+		b.sending += began.Sub(b.lastRead)
 	}
 	n, err := b.c.r.Body.Read(p)
 	b.lastRead = time.Now()
@@ -140,7 +141,9 @@ func (b *checkedBody) Read(p []byte) (int, error) {
 		return n, err
 	}
 	// As at a router, the time of an upload does not count, even where the last bytes have waited here for a slow way to the cell.
-	refusal := b.c.checkWanted(listener.ConnOf(b.c.r).Arrived().Add(b.sending))
+	arrived := listener.ConnOf(b.c.r).Arrived()
+	waited := min(b.sending, max(began.Sub(arrived), 0))
+	refusal := b.c.checkWanted(arrived.Add(waited))
 	switch {
 	case refusal != nil && b.c.isForGuest():
 		b.c.withheld.Store(&refusal)

@@ -99,7 +99,6 @@ func TestAnUploadIsNotOverdueForASlowWayToItsCell(t *testing.T) {
 	f := stalling(t, a, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		body := &checkedBody{c: &call{r: r}}
 		_, err := body.Read(make([]byte, 1))
-		time.Sleep(10 * leastWait) // This time counts too, and leaves a slow machine some slack.
 		close(taken)
 		<-sent
 		time.Sleep(2 * leastWait) // The cell is still taking the first byte.
@@ -115,6 +114,40 @@ func TestAnUploadIsNotOverdueForASlowWayToItsCell(t *testing.T) {
 	<-taken
 	io.WriteString(c, "b")
 	close(sent)
+	c.answer()
+}
+
+// stallAtEnd stands still once it has read the last bytes.
+type stallAtEnd struct{ io.ReadCloser }
+
+func (s stallAtEnd) Read(p []byte) (int, error) {
+	n, err := s.ReadCloser.Read(p)
+	if err == io.EOF {
+		time.Sleep(2 * leastWait)
+	}
+	return n, err
+}
+
+func TestASlowUploadExcusesNoLaterStall(t *testing.T) {
+	t.Parallel()
+	taken := make(chan struct{})
+	f := stalling(t, newCell(t, "a", "acme"), func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		r.Body = stallAtEnd{r.Body}
+		body := &checkedBody{c: &call{r: r}}
+		_, err := body.Read(make([]byte, 1))
+		time.Sleep(4 * leastWait) // The cell is taking the first byte.
+		close(taken)
+		if err == nil {
+			_, err = io.Copy(io.Discard, body)
+		}
+		if err != errOverdue {
+			t.Error("the body ended with", err)
+		}
+	})
+	c := f.connect("")
+	io.WriteString(c, "POST /v1/actors/acme-x/http/ HTTP/1.1\r\nHost: front\r\nTorpor-Wait: 0s\r\nContent-Length: 2\r\n\r\na")
+	<-taken
+	io.WriteString(c, "b")
 	c.answer()
 }
 

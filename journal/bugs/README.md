@@ -908,3 +908,6 @@ An audit of commit ecc1796 found most of them, and gave them their ids. [The kno
 - [XSE-1](XSE-1.md): Requests that waited for cut handlers kept a sound actor from a worker.
 - [XSE-2](XSE-2.md): On Node's and asyncio's servers, a cut handler still overwrites a durable write.
 - [XSE-3](XSE-3.md): During a timer's long call, requests to other ports are held and refused.
+- [YME-1](YME-1.md): A save during a slow `chmod` on FUSE sets the file's size back.
+- [YME-2](YME-2.md): After a slow upload, a front that stalled delivered the call late.
+- [YME-3](YME-3.md): Python's `close()` beside flowing output raised the wrong error.

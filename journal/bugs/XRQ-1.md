@@ -14,8 +14,8 @@ A replayed `FUSE_GETATTR` did so too, since gVisor read the version that should 
 
 With patch 0684 each remembered request has the version of the attributes at which it was first made. Its replayed answer changes no attributes that are newer. An append now raises the file's version.
 
-By reading, two cases are left, and neither was tried. Both need a request that the server has kept waiting through a save. The answer to a `FUSE_SETATTR` is still taken whole.
-And an append that starts again takes a new offset if another call has changed the size meanwhile.
+Two cases are left. Both need a request that the server has kept waiting through a save. The answer to a `FUSE_SETATTR` is [still taken whole](YME-1.md).
+And by reading, an append that starts again takes a new offset if another call has changed the size meanwhile.
 
 ## Test
 

@@ -143,3 +143,19 @@ for read in process.wait, lambda: list(process.output()):
 `)
 	mentions(t, "what it printed", printed, "unconfirmed\nunconfirmed")
 }
+
+func TestPythonTellsAReaderOfFlowingOutputThatItsClientIsClosed(t *testing.T) {
+	_, printed := runProgram(t, pythonProject(t), "venv/bin/python", "flowing.py", `
+import concurrent.futures, sys, torpor
+errors = set()
+with concurrent.futures.ThreadPoolExecutor() as pool:
+    for _ in range(12):
+        with torpor.Client() as client:
+            output = client.session(sys.argv[1]).start("head -c 20000000 /dev/urandom; sleep 3000").output()
+            next(output)
+            reading = pool.submit(list, output)
+        errors.add(getattr(reading.exception(), "code", repr(reading.exception())))
+print(errors)
+`)
+	mentions(t, "what it printed", printed, "{'unconfirmed'}")
+}

@@ -176,6 +176,10 @@ func TestATimersLongCallHoldsUpNoOtherPort(t *testing.T) {
 	playHeavy(t, "XSE-3", "record/held_timer_blocks_other_ports.py")
 }
 
+func TestASaveDuringASlowChmodLosesNoAppend(t *testing.T) {
+	playHeavy(t, "YME-1", "record/save_during_a_slow_chmod.py")
+}
+
 // This bug is fixed. Its script stays, since no other rig runs two releases in one cluster.
 func TestAnOldBuildThatMissedAnUpgradeDoesNotServe(t *testing.T) {
 	expectFixed(t, "old_node_misses_upgrade.py")

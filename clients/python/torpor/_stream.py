@@ -135,6 +135,8 @@ class Stream:
 
     async def _read_frame(self, body: Body) -> tuple[int, bytes] | None:
         while not (frame := self._take_frame()) and (chunk := await body.read()):
+            if body is not self._body:  # It was closed meanwhile, and the start of this frame is gone.
+                return None
             self._buffer += chunk
         return frame
 
