@@ -448,7 +448,7 @@ class ForkedAnswer(TypedDict):
     checkpoint: int
     ids: NotRequired[list[str]]
     uids: NotRequired[dict[str, str]]
-    'The Torpor-Uid of each fork, by its id.'
+    'The Torpor-Uid of each fork, by its id. In a repeat, a fork that has been deleted has a uid that no actor has.'
     name: NotRequired[str]
 
 

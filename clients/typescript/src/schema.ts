@@ -1183,7 +1183,7 @@ export interface components {
                 "application/json": {
                     checkpoint: components["schemas"]["Count"];
                     ids?: components["schemas"]["Name"][];
-                    /** @description The Torpor-Uid of each fork, by its id. */
+                    /** @description The Torpor-Uid of each fork, by its id. In a repeat, a fork that has been deleted has a uid that no actor has. */
                     uids?: {
                         [key: string]: string;
                     };
