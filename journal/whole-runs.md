@@ -24,6 +24,9 @@ The tests that were changed for [CI-1](bugs/CI-1.md), [CI-4](bugs/CI-4.md), [CI-
 | commit | machine | minutes | result | causes |
 |---|---|---|---|---|
 | b89ce9ca | 29 cores, shared with testers, at a load of 50 to 100 | 52 | 3,158 passed, and five failed, none by chance | See below. |
+| 73c1475c | 32 cores, with nothing else running | 27 | 3,209 passed, and none failed | |
+
+The second run skipped 34 tests, all of known bugs that only `make test-known-bugs` tries.
 
 Each of the five failed every time. They came from changes whose authors had run only the tests near them.
 
@@ -37,3 +40,19 @@ Each of the five failed every time. They came from changes whose authors had run
 
 A model that wrote none of these changes read the first four. It found the test of the wall clock laxer, since the last use alone would put the timer off. It now asks for half an hour, which only the service clock gives.
 The others are as strict as before. Two scenes are no longer played: forgeries of format 10, and the undoing of a lone node's upgrade within one format.
+
+`TestAnUploadIsNotOverdueForASlowWayToItsCell` lost a sleep with the fix of [YME-2](bugs/YME-2.md), which gave it slack that no longer counts. That change has had no second reader.
+
+## The main job on 73c1475c
+
+`make demo` passed. `torpor bench full` ran once on 16 cores, with other scripts on the other 16. All 2,516 answers were right, with no rollback.
+A limit of nine minutes cut it short in its last step, the comparison of every byte. `--short` ran to its end, with 632 answers and every byte right.
+
+| phase of `full` | p50 ms | p99 ms |
+|---|---|---|
+| store | 255 | 390 |
+| disk | 201 | 249 |
+| memory | 93 | 604 |
+| running | 80 | 114 |
+
+The p99 of `memory` misses the target. That phase's slow wakes were in its first tenth, and six of its wakes came from disk. No run of 2b737610 was made beside it.
