@@ -64,3 +64,11 @@ These were read at 90c90c7c. Each test passed once, but for those of `sleepersOn
 | Python's `close()` beside a reader | [XCL-2](bugs/XCL-2.md) |
 | 480 calls of E2B's SDK through two routers | None was refused without a fault. With stalls 48 of 120 were, and none of those had run. |
 | Today's clients, and writes behind a stalled router, at three stages of a roll from 2b737610 | All held. |
+
+## The files that lost most lines
+
+Another model read these, and ran nothing. The tests of the registry, the catalog's memo, the planted bugs and the clients' rig are as strict. These are laxer, and have not been mended:
+
+- The rig's `Freeze` no longer fails a test if its process has not stopped.
+- No test shows that a rebase which gets no turn stops with `Overloaded`, and boots no trial. Its test now checks only the line of turns.
+- In the list of promises, row 773 is weaker and says so. Rows 711, 713 and 714 are narrower and have no such mark, and row 119 has another exception.

@@ -41,7 +41,7 @@ Each of the five failed every time. They came from changes whose authors had run
 A model that wrote none of these changes read the first four. It found the test of the wall clock laxer, since the last use alone would put the timer off. It now asks for half an hour, which only the service clock gives.
 The others are as strict as before. Two scenes are no longer played: forgeries of format 10, and the undoing of a lone node's upgrade within one format.
 
-`TestAnUploadIsNotOverdueForASlowWayToItsCell` lost a sleep with the fix of [YME-2](bugs/YME-2.md), which gave it slack that no longer counts. That change has had no second reader.
+`TestAnUploadIsNotOverdueForASlowWayToItsCell` lost a sleep with the fix of [YME-2](bugs/YME-2.md), which gave it slack that no longer counts. A second reader found it as strict.
 
 ## The main job on 73c1475c
 

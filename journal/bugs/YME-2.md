@@ -12,6 +12,8 @@ The front added all the time of the upload to the arrival of its last bytes. So 
 
 It forgives at most the time for which the last bytes had waited when it began to read them.
 
+By reading, a stall in any read but the last can still be forgiven, as can one between two reads.
+
 ## Test
 
     go test ./internal/front -run TestASlowUploadExcusesNoLaterStall
